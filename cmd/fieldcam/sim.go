@@ -54,6 +54,7 @@ is invalid because it did not finish or the simulator fell behind its schedule.`
 	flags.StringVar(&values.DataDirectory, "data-dir", os.TempDir(), "keep the nodes' data under `DIR` until the run ends")
 	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs and metrics in `DIR`")
 	flags.StringVar(&values.CPUProfilePath, "cpu-profile", "", "write the simulator's own CPU profile to `FILE`")
+	flags.BoolVar(&values.MeasuresIdle, "measure-idle", false, "also measure the nodes' CPU use after the verification, which takes 10 s")
 	return command
 }
 

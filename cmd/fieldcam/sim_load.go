@@ -62,7 +62,7 @@ func (f *simLoadFlags) validateFlags(spec *scenario.Scenario) error {
 		return errors.New("--share needs --start and --result")
 	case !f.Start.IsZero() && f.Start.Before(time.Now()):
 		return fmt.Errorf("--start %s is in the past", f.Start.Format(time.DateTime))
-	case !f.hasManualFaults && slices.ContainsFunc(spec.Events, func(event scenario.Event) bool { return event.Type.IsNodeFault() }):
+	case !f.hasManualFaults && slices.ContainsFunc(spec.Events, func(event scenario.Event) bool { return event.Type.NeedsHostAccess() }):
 		return errors.New("the simulator cannot cause node events on an installed cluster; remove them, or pass --manual-faults")
 	}
 	return f.resultPath.write(nil)

@@ -39,7 +39,7 @@ func (a *localArchive) addOutages(count int) error {
 	return a.Resume()
 }
 
-func (r *localRun) configureArchive(_ int, node *config.Node) {
+func (r *localRun) configureArchive(node *config.Node) {
 	if r.archive != nil {
 		r.archive.ConfigureArchive(&node.Archive)
 		// A node does not evict with a local retention of 0.

@@ -22,15 +22,22 @@ type deviceRecorder struct {
 	revokeTime media.Instant
 	// firstFrames holds the index of each agent run's first frame in each series.
 	firstFrames map[runSeries]int
+	// plannedAlerts are the presses that have yet to happen, and pressedAlerts those with no acknowledgement.
+	plannedAlerts []*history.Alert
+	pressedAlerts map[core.FrameID]*history.Alert
+	findNodeIndex func(id int) int
 	// unacknowledgedCount may be read by any goroutine.
 	unacknowledgedCount atomic.Int64
 }
 
-func newDeviceRecorder(expectedFrameCount int, revokeTime media.Instant) *deviceRecorder {
+func newDeviceRecorder(expectedFrameCount int, revokeTime media.Instant, findNodeIndex func(id int) int) *deviceRecorder {
 	return &deviceRecorder{
 		device:      &history.Device{Series: [media.SeriesCount][]history.Frame{make([]history.Frame, 0, expectedFrameCount)}},
 		revokeTime:  revokeTime,
 		firstFrames: map[runSeries]int{},
+
+		pressedAlerts: map[core.FrameID]*history.Alert{},
+		findNodeIndex: findNodeIndex,
 	}
 }
 
@@ -45,6 +52,11 @@ func (r *deviceRecorder) newObserver() emulator.Observer {
 
 func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
 	series := sample.Track.Series()
+	if series == media.SeriesEvent {
+		r.pressedAlerts[id], r.plannedAlerts = r.plannedAlerts[0], r.plannedAlerts[1:]
+		r.unacknowledgedCount.Add(1)
+		return
+	}
 	if id.Index == 0 {
 		r.firstFrames[runSeries{id.Run, series}] = len(r.device.Series[series])
 	}
@@ -62,7 +74,7 @@ func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
 	}
 }
 
-// findFrame returns nil for an event that the agent made by itself.
+// findFrame returns nil for an alert, and for an event that the agent made by itself.
 func (r *deviceRecorder) findFrame(id core.FrameID, series media.Series) *history.Frame {
 	if series == media.SeriesEvent {
 		return nil
@@ -77,6 +89,11 @@ func (r *deviceRecorder) recordFirstSend(now media.Instant, id core.FrameID, seq
 }
 
 func (r *deviceRecorder) recordAck(now media.Instant, id core.FrameID, sequence media.Sequence, epoch media.Epoch) {
+	if id.Series == media.SeriesEvent && r.pressedAlerts[id] != nil {
+		r.pressedAlerts[id].Acknowledged = now
+		delete(r.pressedAlerts, id)
+		r.unacknowledgedCount.Add(-1)
+	}
 	if frame := r.findFrame(id, sequence.Series()); frame != nil && frame.Acknowledged == media.Never {
 		frame.Acknowledged, frame.Sequence, frame.AckEpoch = now, sequence, epoch
 		r.unacknowledgedCount.Add(-1)
@@ -84,7 +101,9 @@ func (r *deviceRecorder) recordAck(now media.Instant, id core.FrameID, sequence 
 }
 
 func (r *deviceRecorder) recordSession(now media.Instant, session core.SessionInfo) {
-	r.device.Sessions = append(r.device.Sessions, history.Session{Time: now, Epoch: session.Epoch, Owner: session.OwnerProcess})
+	r.device.Sessions = append(r.device.Sessions, history.Session{
+		Time: now, Epoch: session.Epoch, Owner: session.OwnerProcess, OwnerNode: r.findNodeIndex(int(session.OwnerNode)),
+	})
 }
 
 func (r *deviceRecorder) recordRefusal(now media.Instant, reason error) {

@@ -69,18 +69,12 @@ func (r *localRun) isRepairComplete(ctx context.Context) bool {
 
 // countCopies sets each frame's CopyCount from the segment files of the running nodes, and IsArchived from the bucket.
 func (r *localRun) countCopies(ctx context.Context, indexes map[media.CameraID]*history.FrameIndex) (underReplicatedCount int, err error) {
-	nodes := r.listRunningNodes(ctx)
-	holdings := make([]map[media.CameraID]media.SequenceSet, len(nodes))
-	var group errgroup.Group
-	for i, index := range nodes {
-		group.Go(func() (err error) {
-			holdings[i], err = scanIntactFrames(indexes, func(visit func(media.Frame)) error {
-				return store.ScanFrames(vfs.Default, r.processes[index].DataDirectories, visit)
-			})
-			return err
-		})
+	var nodes []*localNode
+	for _, index := range r.listRunningNodes(ctx) {
+		nodes = append(nodes, r.processes[index])
 	}
-	if err := group.Wait(); err != nil {
+	holdings, err := scanNodes(nodes, indexes)
+	if err != nil {
 		return 0, err
 	}
 	var archived map[media.CameraID]media.SequenceSet
@@ -101,6 +95,44 @@ func (r *localRun) countCopies(ctx context.Context, indexes map[media.CameraID]*
 		}
 	}
 	return underReplicatedCount, nil
+}
+
+// recordHoldings reads, on all nodes, the cameras for which a timeline denied footage.
+func (r *localRun) recordHoldings() error {
+	indexes := map[media.CameraID]*history.FrameIndex{}
+	for _, camera := range r.history.Cameras {
+		if camera.HasDeniedFootage() {
+			indexes[camera.ID] = history.NewFrameIndex(camera)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	started := slices.DeleteFunc(slices.Clone(r.processes), func(n *localNode) bool { return !n.hasStarted() })
+	holdings, err := scanNodes(started, indexes)
+	for i, holding := range holdings {
+		for _, camera := range r.history.Cameras {
+			if sequences := holding[camera.ID]; len(sequences) > 0 {
+				camera.Holdings = append(camera.Holdings, history.Holding{Node: started[i].index, Sequences: sequences})
+			}
+		}
+	}
+	return err
+}
+
+// scanNodes returns, for each of nodes, the intact frames in its segment files.
+func scanNodes(nodes []*localNode, indexes map[media.CameraID]*history.FrameIndex) ([]map[media.CameraID]media.SequenceSet, error) {
+	holdings := make([]map[media.CameraID]media.SequenceSet, len(nodes))
+	var group errgroup.Group
+	for i, n := range nodes {
+		group.Go(func() (err error) {
+			holdings[i], err = scanIntactFrames(indexes, func(visit func(media.Frame)) error {
+				return store.ScanFrames(vfs.Default, n.DataDirectories, visit)
+			})
+			return err
+		})
+	}
+	return holdings, group.Wait()
 }
 
 // scanIntactFrames returns the sequences under which scan finds the bytes that were captured.

@@ -3,7 +3,10 @@ package sim
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/history"
@@ -19,57 +22,140 @@ const (
 	nodePollInterval    = 50 * time.Millisecond
 )
 
-// runFault treats a fault that would outlast the drain as permanent.
+// runFault performs an event on the nodes, their network or their archive.
 func (r *localRun) runFault(ctx context.Context, action plan.Action) error {
-	if action.Type == scenario.ArchiveOutage {
+	switch action.Type {
+	case scenario.ArchiveOutage:
 		return r.runArchiveOutage(ctx, action)
+	case scenario.NodeAdd:
+		return r.addNodes(ctx, action.Count)
 	}
-	n := r.selectNode(ctx, action)
-	if n == nil {
+	indexes := r.selectNodes(ctx, action)
+	if len(indexes) == 0 {
 		return nil
 	}
 	// A fault at the very end of warm-up follows the snapshot.
 	if err := r.snapshotDisksOnce(); err != nil {
 		return err
 	}
-	start, end := r.clock.now(), media.Never
-	if action.Duration != nil {
-		end = start.Add(action.Duration.Duration())
+	start := r.clock.now()
+	r.printProgress("%s of nodes %v at %.1f s", action.Type, indexes, start.Sub(r.plan.Measured.Start).Seconds())
+	var group errgroup.Group
+	if action.Type == scenario.NodePartition {
+		heal, err := r.cluster.Isolate(indexes...)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			if r.waitForFaultEnd(ctx, getFaultEnd(action, start)) {
+				heal()
+			}
+			return nil
+		})
 	}
+	for _, index := range indexes {
+		group.Go(func() error { return r.runNodeFault(ctx, r.processes[index], action, start) })
+	}
+	return group.Wait()
+}
+
+func getFaultEnd(action plan.Action, start media.Instant) media.Instant {
+	if action.Duration == nil {
+		return media.Never
+	}
+	return start.Add(action.Duration.Duration())
+}
+
+// waitForFaultEnd returns false for a fault that would outlast the drain, which is permanent, and if ctx ends.
+func (r *run) waitForFaultEnd(ctx context.Context, end media.Instant) bool {
+	return end <= r.plan.DrainEnd && r.clock.waitUntil(ctx, end)
+}
+
+func (r *localRun) runNodeFault(ctx context.Context, n *localNode, action plan.Action, start media.Instant) error {
 	faultIndex, err := n.beginFault(action, start)
 	if err != nil {
 		return err
 	}
-	r.printProgress("%s of node %d at %.1f s", action.Type, n.index, start.Sub(r.plan.Measured.Start).Seconds())
-	removalTime := start.Add(landingRemovalDelay)
-	switch {
-	case action.Type == scenario.NodeDegrade:
+	end, removalTime := getFaultEnd(action, start), start.Add(landingRemovalDelay)
+	switch action.Type {
+	case scenario.NodeStop:
+		removal := time.AfterFunc(landingRemovalDelay, func() { r.emulator.SetNodeAvailable(n.index, false) })
+		defer removal.Stop()
+		if err := n.cluster.Stop(ctx, n.index); err != nil || ctx.Err() != nil {
+			return ignoreCancellation(ctx, err)
+		}
+		if end = getFaultEnd(action, r.clock.now()); end < removalTime {
+			removal.Stop()
+		}
+	case scenario.NodeDegrade:
 		faultContext, cancel := context.WithTimeout(ctx, end.Sub(r.clock.now()))
 		for removalTime = media.Never; r.clock.waitUntil(faultContext, r.clock.now().Add(nodePollInterval)); {
 			r.updateLanding(faultContext, n, &removalTime)
 		}
 		cancel()
-	case action.Type != scenario.NodePartition && end >= removalTime && r.clock.waitUntil(ctx, removalTime):
-		r.emulator.SetNodeAvailable(n.index, false)
+	case scenario.NodeKill, scenario.NodePause:
+		if end >= removalTime && r.clock.waitUntil(ctx, removalTime) {
+			r.emulator.SetNodeAvailable(n.index, false)
+		}
 	}
-	if end > r.plan.DrainEnd || !r.clock.waitUntil(ctx, end) {
+	if !r.waitForFaultEnd(ctx, end) {
 		return nil
 	}
 	if err := n.endFault(action, faultIndex, end); err != nil {
 		return err
 	}
-	if action.Type != scenario.NodePartition {
-		r.restoreLanding(ctx, n, removalTime)
+	if action.Type == scenario.NodePartition {
+		n.recordRecovery(faultIndex, end)
+	} else {
+		r.restoreLanding(ctx, n, faultIndex, removalTime)
 	}
 	return nil
 }
 
-// restoreLanding puts a restarted or resumed node back in the draw once it passes its readiness
+func ignoreCancellation(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// addNodes joins and starts the next count nodes, and waits until they are ready.
+func (r *localRun) addNodes(ctx context.Context, count int) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	r.joinMutex.Lock()
+	defer r.joinMutex.Unlock()
+	for range count {
+		n := r.processes[r.startedCount]
+		r.startedCount++
+		if err := r.cluster.AddNode(ctx, n.index); err != nil {
+			return ignoreCancellation(ctx, err)
+		}
+		r.printProgress("node %d joined at %.1f s", n.index, r.clock.now().Sub(r.plan.Measured.Start).Seconds())
+		n.lowerPriority()
+		if err := n.endFault(plan.Action{Event: scenario.Event{Type: scenario.NodeAdd}}, 0, r.clock.now()); err != nil {
+			return err
+		}
+		group.Go(func() { r.restoreLanding(ctx, n, 0, 0) })
+	}
+	return nil
+}
+
+// restoreLanding puts a started or resumed node back in the draw once it passes its readiness
 // check, as a load balancer does. Until then the node is out of the draw from removalTime on.
-func (r *localRun) restoreLanding(ctx context.Context, n *localNode, removalTime media.Instant) {
+func (r *localRun) restoreLanding(ctx context.Context, n *localNode, faultIndex int, removalTime media.Instant) {
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, nodePollInterval, func() bool {
-		return r.updateLanding(ctx, n, &removalTime) || !slices.Contains(r.listRunningNodes(ctx), n.index)
+		return r.updateLanding(ctx, n, &removalTime) || !n.isRunning()
 	})
+	if ctx.Err() == nil {
+		n.recordRecovery(faultIndex, r.clock.now())
+	}
+}
+
+func (n *localNode) recordRecovery(faultIndex int, now media.Instant) {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.record.Faults[faultIndex].Recovered = now
 }
 
 // updateLanding checks the node's readiness once. removalTime is when the node leaves the draw
@@ -94,10 +180,14 @@ func newDegradation(event scenario.Event) link.Degradation {
 	return degradation
 }
 
-// selectNode returns the node that action names, or nil if the run ends before a camera has an owner.
-func (r *localRun) selectNode(ctx context.Context, action plan.Action) *localNode {
-	if action.Node != scenario.BusiestNode {
-		return r.processes[action.Node]
+// selectNodes returns the indexes of the nodes that action names, or nil if the run ends before a camera has an owner.
+func (r *localRun) selectNodes(ctx context.Context, action plan.Action) []int {
+	switch {
+	case action.Site != nil:
+		return slices.DeleteFunc(r.listSiteNodes(*action.Site), func(index int) bool { return !r.processes[index].hasStarted() })
+	case action.Node != scenario.BusiestNode:
+		r.clock.pollUntil(ctx, r.plan.DrainEnd, nodePollInterval, r.processes[action.Node].hasStarted)
+		return []int{int(action.Node)}
 	}
 	for {
 		for _, camera := range r.plan.ListCamerasByFeedCount(action.Start) {
@@ -107,8 +197,8 @@ func (r *localRun) selectNode(ctx context.Context, action plan.Action) *localNod
 			if err != nil {
 				break
 			}
-			if index := slices.IndexFunc(r.processes, func(n *localNode) bool { return int(n.ID) == detail.OwnerNode }); index >= 0 {
-				return r.processes[index]
+			if index := r.findNodeIndex(detail.OwnerNode); index >= 0 {
+				return []int{index}
 			}
 		}
 		if !r.clock.waitUntil(ctx, r.clock.now().Add(nodePollInterval)) {
@@ -133,11 +223,9 @@ func (n *localNode) beginFault(action plan.Action, start media.Instant) (faultIn
 		err = n.cluster.Pause(n.index)
 	case scenario.NodeDegrade:
 		n.cluster.Port(n.index).AddDegradation(newDegradation(action.Event))
-	default:
-		err = n.cluster.Partition(n.index)
 	}
 	n.record.Faults = append(n.record.Faults, history.Fault{
-		Type: string(action.Type), Disk: action.Disk, Start: start, End: media.Never,
+		Type: string(action.Type), Disk: action.Disk, Start: start, End: media.Never, Recovered: media.Never, IsSiteWide: action.Site != nil,
 		BytesPerSecond: newDegradation(action.Event).BytesPerSecond,
 	})
 	return len(n.record.Faults) - 1, err
@@ -155,7 +243,10 @@ func (n *localNode) endFault(action plan.Action, faultIndex int, end media.Insta
 		return nil
 	}
 	switch action.Type {
-	case scenario.NodeKill:
+	case scenario.NodeKill, scenario.NodeStop:
+		if n.countExitFaults() > 0 {
+			return nil
+		}
 		disk := n.restartDisk
 		n.restartDisk = localcluster.DiskKeep
 		if err := n.cluster.Restart(n.index, disk); err != nil {
@@ -168,8 +259,6 @@ func (n *localNode) endFault(action plan.Action, faultIndex int, end media.Insta
 		return n.cluster.Pause(n.index)
 	case scenario.NodePause:
 		return n.cluster.Resume(n.index)
-	case scenario.NodePartition:
-		return n.cluster.Heal(n.index)
 	default:
 		return nil
 	}
@@ -185,7 +274,11 @@ func (r *localRun) snapshotDisks() error {
 		if action.Node == scenario.BusiestNode {
 			return r.cluster.SnapshotDisks()
 		}
-		indexes = append(indexes, int(action.Node))
+		if action.Site != nil {
+			indexes = append(indexes, r.listSiteNodes(*action.Site)...)
+		} else {
+			indexes = append(indexes, int(action.Node))
+		}
 	}
 	if len(indexes) == 0 {
 		return nil

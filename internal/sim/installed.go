@@ -68,8 +68,12 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	}
 	r.target, r.api, r.clientConfig, r.idleTime = r, api, options.Client, finalStatusTime
 	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, Site: r.site, OnTick: r.recordLag})
-	for _, node := range nodes {
-		r.addNode(node.Address)
+	var domains []string
+	for index, node := range nodes {
+		if !slices.Contains(domains, node.FailureDomain) {
+			domains = append(domains, node.FailureDomain)
+		}
+		r.addNode(node.ID, slices.Index(domains, node.FailureDomain), node.Address).isObserved = index%options.Share.Count == options.Share.Index
 	}
 	if err := r.checkShare(options.Share, status.Storage.FreeBytes); err != nil {
 		return nil, err
@@ -106,7 +110,8 @@ func (r installedRun) checkShare(share plan.Share, freeBytes int64) error {
 // prepareWorkload adds the cameras and viewers, and waits until start.
 func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) error {
 	group := "simulation-" + strings.ToLower(rand.Text()[:8])
-	if err := r.addCameras(ctx, group, group); err != nil {
+	r.cameraNamePrefix = group + "-"
+	if err := r.addCameras(ctx, group); err != nil {
 		return err
 	}
 	retention := r.plan.DrainEnd.Sub(0).Truncate(time.Hour) + retentionMargin
@@ -115,6 +120,7 @@ func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) erro
 	}
 	r.printProgress("set-up: the cameras are in group %q, whose recordings expire after %v", group, retention)
 	r.addViewers()
+	r.addConsoles()
 	if err := r.prepareMemory(float64(len(r.plan.Cameras) * heapBytesPerCamera)); err != nil || start.IsZero() {
 		return err
 	}
@@ -129,10 +135,7 @@ func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) erro
 func (r installedRun) revokeCameras(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	var ids []client.CameraID
-	for _, camera := range r.history.Cameras {
-		ids = append(ids, camera.ID)
-	}
+	ids := r.addedCameras
 	if len(ids) == 0 {
 		return
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
 	"example.com/fieldcam/internal/sim/link"
@@ -20,8 +23,12 @@ import (
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
-// usageInterval bounds the CPU time and RSS that go unseen when a node crashes.
-const usageInterval = 250 * time.Millisecond
+const (
+	// usageInterval bounds the CPU time and RSS that go unseen when a node crashes.
+	usageInterval = 250 * time.Millisecond
+	idleDelay     = 5 * time.Second
+	idleWindow    = 5 * time.Second
+)
 
 // Options are the settings of a local run that are not part of its scenario.
 type Options struct {
@@ -33,6 +40,8 @@ type Options struct {
 	HistoryDirectory, LogDirectory, CPUProfilePath string
 	// ArchiveObjectDuration replaces the nodes' default archive.object_duration, unless it is 0.
 	ArchiveObjectDuration time.Duration
+	// MeasuresIdle adds the nodes' CPU time after the verification to the report.
+	MeasuresIdle bool
 	// Progress receives lines of text from several goroutines.
 	Progress io.Writer
 }
@@ -45,6 +54,9 @@ type localRun struct {
 	archive           *localArchive // nil if the scenario has none
 	processes         []*localNode
 	snapshotDisksOnce func() error
+	// joinMutex makes nodes join in the order of their indexes, and guards startedCount.
+	joinMutex    sync.Mutex
+	startedCount int
 }
 
 // Run runs spec on a new local cluster. An error means that the run did not finish; violations are
@@ -79,10 +91,11 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	if err := r.prepareArchive(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.addCameras(ctx, "camera", ""); err != nil {
+	if err := r.addCameras(ctx, ""); err != nil {
 		return nil, err
 	}
 	r.addViewers()
+	r.addConsoles()
 	if err := r.prepareCapacity(filesystemType); err != nil {
 		return nil, err
 	}
@@ -92,9 +105,13 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	if err := r.completeHistory(ctx); err != nil {
 		return nil, err
 	}
+	verificationEnd := r.clock.now()
 	result := r.evaluateHistory().Summarize()
 	result.Run.DataFilesystem = filesystemType
-	return result, nil
+	if options.MeasuresIdle {
+		result.Cost.IdleCoresPerNode = r.measureIdleCores(ctx, verificationEnd)
+	}
+	return result, ctx.Err()
 }
 
 func (r *localRun) startCluster(ctx context.Context) (err error) {
@@ -104,11 +121,12 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 		Directory:        r.options.DataDirectory,
 		LogDirectory:     r.options.LogDirectory,
 		NodeCount:        spec.Nodes,
+		SpareNodeCount:   spec.CountAllNodes() - spec.Nodes,
 		MemoryMiB:        spec.NodeMemoryMiB,
 		ReorderBudgetMiB: spec.ReorderBudgetMiB,
 		Partitionable:    spec.HasEvent(scenario.NodePartition),
 		Degradable:       spec.HasEvent(scenario.NodeDegrade),
-		Configure:        r.configureArchive,
+		Configure:        r.configureNode,
 	})
 	if err != nil {
 		return err
@@ -123,7 +141,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 	}
 	for index, properties := range r.cluster.Nodes() {
 		n := &localNode{
-			node:         r.addNode(properties.BaseURL),
+			node:         r.addNode(int(properties.ID), spec.GetSite(index), properties.BaseURL),
 			Node:         properties,
 			cluster:      r.cluster,
 			index:        index,
@@ -143,8 +161,37 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 			emulatorConfig.NodePorts[n.IngestAddress] = r.cluster.Port(index)
 		}
 	}
-	r.emulator = emulator.New(emulatorConfig)
+	r.emulator, r.startedCount = emulator.New(emulatorConfig), spec.Nodes
+	for _, n := range r.processes[spec.Nodes:] {
+		r.emulator.SetNodeAvailable(n.index, false)
+		n.activeFaults[scenario.NodeAdd] = 1
+		n.record.Faults = []history.Fault{{Type: string(scenario.NodeAdd), End: media.Never, Recovered: media.Never}}
+	}
 	return nil
+}
+
+func (r *localRun) configureNode(index int, node *config.Node) {
+	if spec := r.plan.Scenario; spec.Sites != nil {
+		node.FailureDomain = fmt.Sprint("site", spec.GetSite(index))
+	}
+	r.configureArchive(node)
+}
+
+// measureIdleCores returns the mean CPU use of a running node in the idleWindow that starts idleDelay after start.
+func (r *localRun) measureIdleCores(ctx context.Context, start media.Instant) *float64 {
+	r.printProgress("measuring the idle nodes")
+	indexes := r.listRunningNodes(ctx)
+	readCPUTime := func(instant media.Instant) (total time.Duration, now media.Instant) {
+		r.clock.waitUntil(ctx, instant)
+		for _, index := range indexes {
+			cpuTime, _ := r.processes[index].updateUsage()
+			total += cpuTime
+		}
+		return total, r.clock.now()
+	}
+	first, firstTime := readCPUTime(start.Add(idleDelay))
+	last, lastTime := readCPUTime(firstTime.Add(idleWindow))
+	return report.Divide((last - first).Seconds(), lastTime.Sub(firstTime).Seconds()*float64(len(indexes)))
 }
 
 func (r *localRun) monitorNodes(ctx context.Context) error {
@@ -154,7 +201,13 @@ func (r *localRun) monitorNodes(ctx context.Context) error {
 	defer stop()
 	for _, n := range r.processes {
 		group.Go(func() { r.clock.runPeriodically(ctx, usageInterval, func() { n.updateUsage() }) })
-		group.Go(func() { n.record.CPUTime = r.measureCPUTime(ctx, n.updateUsage) })
+		group.Go(func() { n.record.CPUTime = r.measureCPUTime(ctx, r.plan.Measured, n.updateUsage) })
+		group.Go(func() {
+			window := plan.Interval{Start: max(r.plan.Measured.Start, r.plan.Measured.End.Add(-history.FinalWindow)), End: r.plan.Measured.End}
+			if cpuTime := r.measureCPUTime(ctx, window, n.updateUsage); n.isRunning() {
+				n.record.FinalCPUTime = cpuTime
+			}
+		})
 	}
 	if !r.clock.waitUntil(ctx, r.plan.Measured.Start) {
 		return nil
@@ -169,11 +222,9 @@ func (r *localRun) monitorNodes(ctx context.Context) error {
 // listRunningNodes returns the indexes of the nodes that have a process that is not paused.
 func (r *localRun) listRunningNodes(context.Context) (indexes []int) {
 	for _, n := range r.processes {
-		n.faultMutex.Lock()
-		if !n.isStopped() && r.cluster.PID(n.index) != 0 {
+		if n.isRunning() {
 			indexes = append(indexes, n.index)
 		}
-		n.faultMutex.Unlock()
 	}
 	return indexes
 }
@@ -195,6 +246,9 @@ func (r *localRun) completeHistory(ctx context.Context) error {
 		return err
 	}
 	if err := r.replayAllCameras(ctx); err != nil {
+		return err
+	}
+	if err := r.recordHoldings(); err != nil {
 		return err
 	}
 	r.recordFinalNodeStates()

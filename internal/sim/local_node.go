@@ -47,9 +47,23 @@ func (n *localNode) lowerPriority() {
 	}
 }
 
-// isStopped reports whether a kill or a pause is in effect. It requires faultMutex.
-func (n *localNode) isStopped() bool {
-	return n.activeFaults[scenario.NodeKill]+n.activeFaults[scenario.NodePause] > 0
+// isRunning reports whether the node has a process that is neither paused nor told to stop.
+func (n *localNode) isRunning() bool {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	return n.countExitFaults()+n.activeFaults[scenario.NodePause] == 0 && n.cluster.PID(n.index) != 0
+}
+
+// hasStarted is false until a node_add event has started the node.
+func (n *localNode) hasStarted() bool {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	return n.activeFaults[scenario.NodeAdd] == 0
+}
+
+// countExitFaults returns the number of events in effect that leave the node with no process. It requires faultMutex.
+func (n *localNode) countExitFaults() int {
+	return n.activeFaults[scenario.NodeKill] + n.activeFaults[scenario.NodeStop]
 }
 
 func (n *localNode) updateUsage() (cpuTime time.Duration, peakRSSBytes int64) {

@@ -57,15 +57,3 @@ func (r *run) sampleMetrics(ctx context.Context, n *node) {
 	}
 	n.samples = append(n.samples, sample)
 }
-
-// addNodeMetrics adds the figures that come from the nodes' own metrics to result.
-func (r *run) addNodeMetrics(result *report.Report) {
-	for _, n := range r.nodes {
-		result.Nodes = append(result.Nodes, report.Node{Samples: n.samples})
-		for _, sample := range n.samples {
-			if peak := result.Cost.ReorderPeakMiB; peak == nil || sample.ReorderPeakMiB != nil && *sample.ReorderPeakMiB > *peak {
-				result.Cost.ReorderPeakMiB = sample.ReorderPeakMiB
-			}
-		}
-	}
-}

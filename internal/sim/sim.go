@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,12 @@ type target interface {
 // node is what the simulator observes of a node of any target.
 type node struct {
 	baseURL string
-	record  *history.Node
-	samples []report.NodeSample
+	// id is the node's ID in the cluster.
+	id int
+	// isObserved is set if this process samples the node's metrics.
+	isObserved bool
+	record     *history.Node
+	samples    []report.NodeSample
 	// metricsLog receives the text of each sample.
 	metricsLog io.Writer
 }
@@ -66,6 +71,13 @@ type run struct {
 	site         link.Site
 	recorders    []*deviceRecorder // By camera index; clones are not included.
 	viewers      []*viewer
+	consoles     []*console
+	// addedCameras includes those that never connect.
+	addedCameras []client.CameraID
+	// cameraNamePrefix and a camera's index in the whole plan make its name.
+	cameraNamePrefix string
+	// timelineMutex guards the cameras' Timelines while the workload runs.
+	timelineMutex sync.Mutex
 
 	// pendingActionCount is the number of actions for which the drain waits.
 	pendingActionCount atomic.Int64
@@ -77,6 +89,7 @@ type run struct {
 
 func newRun(runPlan *plan.Plan, progress io.Writer) *run {
 	r := &run{progress: progress, plan: runPlan, setupStart: time.Now()}
+	r.cameraNamePrefix = "camera-"
 	r.cells, r.site = link.NewCells(runPlan.Scenario), link.NewSite(runPlan.Scenario)
 	r.history = &history.History{
 		WarmupEnd:       runPlan.Measured.Start,
@@ -87,10 +100,25 @@ func newRun(runPlan *plan.Plan, progress io.Writer) *run {
 	return r
 }
 
-func (r *run) addNode(baseURL string) *node {
-	n := &node{baseURL: baseURL, record: &history.Node{}, metricsLog: io.Discard}
+func (r *run) addNode(id, site int, baseURL string) *node {
+	n := &node{baseURL: baseURL, id: id, isObserved: true, record: &history.Node{Site: site}, metricsLog: io.Discard}
 	r.nodes, r.history.Nodes = append(r.nodes, n), append(r.history.Nodes, n.record)
 	return n
+}
+
+// findNodeIndex returns the index of the node with the given ID, or -1.
+func (r *run) findNodeIndex(id int) int {
+	return slices.IndexFunc(r.nodes, func(n *node) bool { return n.id == id })
+}
+
+// listSiteNodes returns the indexes of the nodes of site.
+func (r *run) listSiteNodes(site int) (indexes []int) {
+	for index, n := range r.nodes {
+		if n.record.Site == site {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // getClientConfig returns the configuration of a client that tries the given nodes in order.
@@ -109,7 +137,9 @@ func (r *run) evaluateHistory() *check.Totals {
 		camera := r.plan.Cameras[index]
 		return bound.CountOnTime(camera.ListNominalFrames(r.plan.Measured.End), camera.Paths, getWeight)
 	})
-	r.addNodeMetrics(totals.Counts)
+	for index, n := range r.nodes {
+		totals.Counts.Nodes[index].Samples = n.samples
+	}
 	_, peakRSSBytes := r.ownUsage.update(os.Getpid())
 	totals.Counts.Run = report.Run{Scenario: r.plan.Scenario.Name, Seed: int64(r.plan.Scenario.Seed), CPUCount: runtime.NumCPU()}
 	totals.Counts.Simulator = report.Simulator{

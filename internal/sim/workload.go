@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/plan"
 )
 
 const progressInterval = 5 * time.Second
@@ -35,17 +37,25 @@ func (r *run) runWorkload(parent context.Context) error {
 	for _, v := range r.viewers {
 		group.Go(func() error { return r.runViewer(ctx, v) })
 	}
+	for _, c := range r.consoles {
+		group.Go(func() error { return r.runConsole(ctx, c) })
+	}
+	group.Go(func() error { return r.probeTimelines(ctx) })
 	group.Go(func() error { return r.target.monitorNodes(ctx) })
+	startPeriodicTask(positionSampleInterval, r.samplePositions)
 	r.startActions(ctx, group)
 	startPeriodicTask(sampleInterval, r.sampleMarks)
 	startPeriodicTask(progressInterval, r.printWorkloadProgress)
 	for _, n := range r.nodes {
-		startPeriodicTask(r.getMetricsInterval(), func() { r.sampleMetrics(ctx, n) })
+		if n.isObserved {
+			startPeriodicTask(r.getMetricsInterval(), func() { r.sampleMetrics(ctx, n) })
+		}
 	}
 
-	r.ownCPUTime = r.measureCPUTime(ctx, func() (time.Duration, int64) { return r.ownUsage.update(os.Getpid()) })
+	r.ownCPUTime = r.measureCPUTime(ctx, r.plan.Measured, func() (time.Duration, int64) { return r.ownUsage.update(os.Getpid()) })
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, drainPollInterval, r.isDrained)
 	r.clock.waitUntil(ctx, r.clock.now().Add(emulator.MaxBatchDelay+r.idleTime))
+	r.endConsoles(ctx)
 	stop()
 	if err := errors.Join(group.Wait(), context.Cause(parent)); err != nil {
 		return err
@@ -55,17 +65,21 @@ func (r *run) runWorkload(parent context.Context) error {
 	for _, name := range slices.Sorted(maps.Keys(r.cells)) {
 		r.history.Cells = append(r.history.Cells, history.Cell{Name: name, Utilization: r.cells[name].Utilization()})
 	}
+	var samplers sync.WaitGroup
 	for _, index := range r.target.listRunningNodes(parent) {
-		r.sampleMetrics(parent, r.nodes[index])
+		if n := r.nodes[index]; n.isObserved {
+			samplers.Go(func() { r.sampleMetrics(parent, n) })
+		}
 	}
+	samplers.Wait()
 	return nil
 }
 
-// measureCPUTime waits through the measured time, and returns the CPU time that a process used in it.
-func (r *run) measureCPUTime(ctx context.Context, readUsage func() (cpuTime time.Duration, peakRSSBytes int64)) time.Duration {
-	r.clock.waitUntil(ctx, r.plan.Measured.Start)
+// measureCPUTime waits through window, and returns the CPU time that a process used in it.
+func (r *run) measureCPUTime(ctx context.Context, window plan.Interval, readUsage func() (cpuTime time.Duration, peakRSSBytes int64)) time.Duration {
+	r.clock.waitUntil(ctx, window.Start)
 	start, _ := readUsage()
-	r.clock.waitUntil(ctx, r.plan.Measured.End)
+	r.clock.waitUntil(ctx, window.End)
 	end, _ := readUsage()
 	return end - start
 }

@@ -6,7 +6,6 @@ package check
 
 import (
 	"fmt"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/history"
@@ -21,6 +20,7 @@ type BoundFunc func(cameraIndex int, getWeight func(captureTime media.Instant) i
 type checker struct {
 	*Totals
 	history *history.History
+	faults  []nodeFault
 }
 
 // cameraChecker checks one camera.
@@ -47,8 +47,8 @@ type frameViolation struct {
 
 // Evaluate returns the figures and violations that follow from h.
 func Evaluate(h *history.History, countBound BoundFunc) *Totals {
-	c := &checker{Totals: NewTotals(), history: h}
-	c.CameraCount = len(h.Cameras)
+	c := &checker{Totals: NewTotals(), history: h, faults: listNodeFaults(h)}
+	c.CameraCount, c.SiteTrafficBytes = len(h.Cameras), h.SiteTrafficBytes
 	revocations := c.measureRevocations()
 	for index, camera := range h.Cameras {
 		cameraCheck := &cameraChecker{
@@ -65,6 +65,7 @@ func Evaluate(h *history.History, countBound BoundFunc) *Totals {
 		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
 	}
 	c.checkNodes()
+	c.checkConsoles()
 	c.Counts.Bottleneck.Utilization = h.BottleneckUtilization
 	for _, cell := range h.Cells {
 		c.Counts.Cells[cell.Name] = report.Cell{Utilization: cell.Utilization}
@@ -87,11 +88,12 @@ func (c *checker) measureRevocations() map[media.CameraID]revocationTimes {
 }
 
 func (c *checker) checkNodes() {
-	var cpuTime time.Duration
-	cost := &c.Counts.Cost
+	duration := c.history.CaptureEnd.Sub(c.history.WarmupEnd)
 	for index, node := range c.history.Nodes {
-		cpuTime += node.CPUTime
-		cost.NodePeakRSSMiB = max(cost.NodePeakRSSMiB, report.ToMiB(node.PeakRSSBytes))
+		c.Counts.Nodes = append(c.Counts.Nodes, report.Node{
+			Site: node.Site, PeakRSSMiB: report.ToMiB(node.PeakRSSBytes),
+			Cores: node.CPUTime.Seconds() / duration.Seconds(), FinalCores: node.FinalCPUTime.Seconds() / min(duration, history.FinalWindow).Seconds(),
+		})
 		if node.PeakRSSBytes > c.history.NodeMemoryBytes {
 			c.Counts.AddViolation(report.MemoryBudget, "node %d: RSS reached %.0f MiB", index, report.ToMiB(node.PeakRSSBytes))
 		}
@@ -99,7 +101,6 @@ func (c *checker) checkNodes() {
 			c.Counts.AddViolation(report.NodeCrash, "node %d: %s", index, crash.Reason)
 		}
 	}
-	cost.NodeCores = cpuTime.Seconds() / c.history.CaptureEnd.Sub(c.history.WarmupEnd).Seconds()
 }
 
 // completeAtEnd returns completion, or the end of the run for an operation that never completed.

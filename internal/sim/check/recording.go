@@ -22,6 +22,7 @@ func (c *cameraChecker) checkRecording() {
 		c.checkReplay(replay)
 	}
 	isReplayed := c.checkReplay(&c.camera.FinalReplay)
+	c.checkTimelines(isReplayed[0][media.SeriesMain])
 	for deviceIndex, device := range c.camera.Devices {
 		for series, frames := range device.Series {
 			for i := range frames {

@@ -1,15 +1,11 @@
 package check
 
 import (
-	"time"
-
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/bound"
 	"example.com/fieldcam/internal/sim/history"
 	"example.com/fieldcam/internal/sim/report"
 )
-
-const failoverWindow = 10 * time.Second
 
 // checkSubscriptions checks and measures every subscription of the camera.
 func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.Instant) int) int) {
@@ -123,12 +119,5 @@ func (c *cameraChecker) measureRecovery(subscription *history.Subscription, view
 			c.measureOperation(&c.ReconnectLive, reconnect, c.completeAtClose(subscription, view.findLive(reconnect)))
 		}
 	}
-	for _, node := range c.history.Nodes {
-		for _, fault := range node.Faults {
-			start, end := max(fault.Start, subscription.Start), min(fault.Start.Add(failoverWindow), subscription.End, c.revokeRequested)
-			if start < end {
-				c.FailoverPictureAge.Add(view.findPeakAge(start, end))
-			}
-		}
-	}
+	c.measureFailovers(subscription, view)
 }

@@ -22,6 +22,10 @@ type Totals struct {
 	ReconnectResume, ReconnectLive         report.Distribution
 	AckDelay, ReplayFirstFrame, RevokeCall report.Distribution
 	UplinkBytes, RecordedBytes             int64
+	// SiteTrafficBytes is nil if it was not counted.
+	SiteTrafficBytes             *int64
+	OwnerPictureAge, PositionAge report.Distribution
+	Alerts                       alertTotals
 	// These count the frames of all tracks, in the whole run.
 	AcknowledgedCount, ArchiveOnlyCount int
 }
@@ -48,6 +52,9 @@ func (t *Totals) Merge(other *Totals) {
 	t.AckDelay.Merge(&other.AckDelay)
 	t.ReplayFirstFrame.Merge(&other.ReplayFirstFrame)
 	t.RevokeCall.Merge(&other.RevokeCall)
+	t.OwnerPictureAge.Merge(&other.OwnerPictureAge)
+	t.PositionAge.Merge(&other.PositionAge)
+	t.Alerts.merge(&other.Alerts)
 	t.UplinkBytes += other.UplinkBytes
 	t.RecordedBytes += other.RecordedBytes
 	t.AcknowledgedCount += other.AcknowledgedCount
@@ -76,7 +83,12 @@ func (t *Totals) Summarize() *report.Report {
 	r.Recording.ArchiveOnlyRatio = report.Divide(t.ArchiveOnlyCount, t.AcknowledgedCount)
 	r.Revoke.CallMs = t.RevokeCall.Summarize()
 	r.Uplink.OverheadRatio = report.Divide(t.UplinkBytes, t.RecordedBytes)
-	r.Cost.CamerasPerCore = report.Divide(float64(t.CameraCount), r.Cost.NodeCores)
+	r.Failover.OwnerPictureAgeMs, r.Console.PositionAgeMs = t.OwnerPictureAge.Summarize(), t.PositionAge.Summarize()
+	if t.SiteTrafficBytes != nil {
+		r.Sites.TrafficRatio = report.Divide(*t.SiteTrafficBytes, t.RecordedBytes)
+	}
+	t.Alerts.summarize(r)
+	r.SummarizeCost(t.CameraCount)
 	return r
 }
 

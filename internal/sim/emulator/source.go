@@ -22,14 +22,23 @@ type Source interface {
 type modelSource struct {
 	*encoder.Camera
 	captureEnd media.Instant
+	// alerts are the presses that have yet to happen. They may follow captureEnd.
+	alerts []*plan.Alert
 }
 
 // NewModelSource returns the models of a camera's encoders as a Source that captures until captureEnd.
 func NewModelSource(camera *plan.Camera, captureEnd media.Instant) Source {
-	return &modelSource{encoder.NewCamera(camera.Encoder, camera.Tracks, 0), captureEnd}
+	return &modelSource{encoder.NewCamera(camera.Encoder, camera.Tracks, 0), captureEnd, camera.Alerts}
 }
 
 func (s *modelSource) NextCaptureTime() media.Instant {
+	if len(s.alerts) > 0 {
+		return min(s.alerts[0].Time, s.getNextFrameTime())
+	}
+	return s.getNextFrameTime()
+}
+
+func (s *modelSource) getNextFrameTime() media.Instant {
 	if next := s.Camera.NextCaptureTime(); next < s.captureEnd {
 		return next
 	}
@@ -37,6 +46,12 @@ func (s *modelSource) NextCaptureTime() media.Instant {
 }
 
 func (s *modelSource) NextSample() core.Sample {
+	if len(s.alerts) > 0 && s.alerts[0].Time <= s.getNextFrameTime() {
+		alert := s.alerts[0]
+		s.alerts = s.alerts[1:]
+		marker := media.Marker{Kind: media.MarkerAlert, PressID: alert.GetPressID()}
+		return core.Sample{Track: media.TrackEvent, Keyframe: true, Captured: alert.Time, Payload: marker.Encode()}
+	}
 	frame := s.NextFrame()
 	return core.Sample{Track: frame.Track, Keyframe: frame.IsKeyframe, Captured: frame.CaptureTime, Payload: frame.Payload()}
 }

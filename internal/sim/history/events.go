@@ -23,12 +23,17 @@ func (h *History) writeRunEvents(w *lineWriter) {
 	for _, cell := range h.Cells {
 		w.beginEvent("cell").addValue("name", cell.Name).addValue("utilization", cell.Utilization).endEvent()
 	}
+	for _, fault := range h.LinkFaults {
+		w.beginEvent("link_fault").addValue("sites", fault.Sites).addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).endEvent()
+	}
 	for index, node := range h.Nodes {
 		begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("node", int64(index)) }
-		begin("node").addInteger("peak_rss_bytes", node.PeakRSSBytes).addInteger("cpu_ns", int64(node.CPUTime)).endEvent()
+		begin("node").addInteger("peak_rss_bytes", node.PeakRSSBytes).addInteger("cpu_ns", int64(node.CPUTime)).
+			addInteger("site", int64(node.Site)).endEvent()
 		for _, fault := range node.Faults {
 			begin("fault").addValue("fault", fault.Type).addValue("disk", fault.Disk).
-				addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).endEvent()
+				addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).
+				addInstant("recovered_ns", fault.Recovered).addBool("site_wide", fault.IsSiteWide).endEvent()
 		}
 		for _, crash := range node.Crashes {
 			begin("crash").addValue("reason", crash.Reason).endEvent()
@@ -50,7 +55,7 @@ func (d *Device) writeEvents(begin func(eventType string) *lineWriter) {
 	begin("uplink").addInteger("bytes", d.UplinkBytes).endEvent()
 	for _, session := range d.Sessions {
 		begin("session").addInstant("time_ns", session.Time).addInteger("epoch", int64(session.Epoch)).
-			addDecimalString("owner", session.Owner).endEvent()
+			addDecimalString("owner", session.Owner).addInteger("owner_node", int64(session.OwnerNode)).endEvent()
 	}
 	for _, refusal := range d.Refusals {
 		begin("refusal").addInstant("time_ns", refusal.Time).addValue("reason", refusal.Reason).endEvent()
@@ -136,6 +141,49 @@ func (h *History) writeReplayEvents(w *lineWriter) {
 					addInteger("end_utc_us", int64(gap.End)).addValue("reason", gap.Reason).addValue("track", gap.Track.String()).endEvent()
 			}
 			id++
+		}
+	}
+}
+
+func (h *History) writeConsoleEvents(w *lineWriter) {
+	for index, alert := range h.Alerts {
+		w.beginEvent("alert").addInteger("alert", int64(index)).addInteger("camera", int64(alert.Camera)).
+			addInstant("time_ns", alert.Pressed).addInstant("ack_ns", alert.Acknowledged).endEvent()
+	}
+	for _, console := range h.Consoles {
+		begin := func(eventType string) *lineWriter {
+			return w.beginEvent(eventType).addInteger("console", int64(console.Index))
+		}
+		begin("console").addInstant("time_ns", console.Start).addInstant("end_ns", console.End).addBool("connected", console.IsConnected).endEvent()
+		for index, arrival := range console.Alerts {
+			if arrival.Time != media.Never {
+				begin("console_alert").addInteger("alert", int64(index)).addInstant("time_ns", arrival.Time).addBool("shown", arrival.IsShown).endEvent()
+			}
+		}
+		for _, sample := range console.Positions {
+			begin("console_position").addInteger("camera_index", int64(sample.CameraIndex)).addInstant("time_ns", sample.Time).
+				addInstant("capture_ns", sample.Captured).endEvent()
+		}
+	}
+}
+
+func (h *History) writeTimelineEvents(w *lineWriter) {
+	var id int64
+	for _, camera := range h.Cameras {
+		for _, timeline := range camera.Timelines {
+			w.beginEvent("timeline").addInteger("timeline", id).addInteger("camera", int64(camera.ID)).addInteger("node", int64(timeline.Node)).
+				addInstant("time_ns", timeline.Requested).addInstant("answer_ns", timeline.Answered).endEvent()
+			for _, part := range timeline.Ranges {
+				w.beginEvent("timeline_range").addInteger("timeline", id).addInteger("start_utc_us", int64(part.Start)).
+					addInteger("end_utc_us", int64(part.End)).addValue("state", part.State).endEvent()
+			}
+			id++
+		}
+		for _, holding := range camera.Holdings {
+			for _, sequences := range holding.Sequences {
+				w.beginEvent("holding").addInteger("camera", int64(camera.ID)).addInteger("node", int64(holding.Node)).
+					addDecimalString("start", uint64(sequences.Start)).addDecimalString("end", uint64(sequences.End)).endEvent()
+			}
 		}
 	}
 }

@@ -25,6 +25,11 @@ type History struct {
 	Revocations []*Revocation
 	Nodes       []*Node
 	Cells       []Cell
+	LinkFaults  []*LinkFault
+	Alerts      []*Alert
+	Consoles    []*Console
+	// SiteTrafficBytes is what the nodes of different sites sent to each other, or nil if that was not counted.
+	SiteTrafficBytes *int64
 	// BottleneckUtilization is nil unless an event limited the rate of the site's link or of a node's port.
 	BottleneckUtilization *float64
 }
@@ -46,6 +51,9 @@ type Camera struct {
 	// Replays are those of replay events. FinalReplay is the whole recording after the drain.
 	Replays     []*Replay
 	FinalReplay Replay
+	Timelines   []*Timeline
+	// Holdings are recorded after the drain, and only if a timeline reported footage as unavailable or lost.
+	Holdings []Holding
 }
 
 // Device is one spool and the successive agents that ran on it.
@@ -93,6 +101,8 @@ type Session struct {
 	Epoch media.Epoch
 	// Owner is the random ID of the owner's process.
 	Owner uint64
+	// OwnerNode is the owner's index in History.Nodes, or -1 for a node that is not listed there.
+	OwnerNode int
 }
 
 // Refusal is a handshake that the cluster refused.
@@ -175,11 +185,14 @@ type Revocation struct {
 
 // Node is what happened to the successive processes of one node.
 type Node struct {
+	Site         int
 	Faults       []Fault
 	Crashes      []Crash
 	PeakRSSBytes int64
 	// CPUTime covers the measured time.
 	CPUTime time.Duration
+	// FinalCPUTime covers the measured time's last FinalWindow. It is 0 for a node that was not running at its end.
+	FinalCPUTime time.Duration
 }
 
 // Cell is the use of one shared uplink in the measured time.
@@ -188,10 +201,24 @@ type Cell struct {
 	Utilization float64
 }
 
-// Fault is a node event.
+// FinalWindow is the end of the measured time in which the nodes' CPU times are compared.
+const FinalWindow = 5 * time.Second
+
+// LinkFault is a site_link event.
+type LinkFault struct {
+	Sites      [2]int
+	Start, End media.Instant
+}
+
+// Fault is a node event. That of a site has the same Start on all its nodes. The time before a node_add
+// event is a fault of that type.
 type Fault struct {
 	Type       string
 	Start, End media.Instant
+	// Recovered is when the node first passed its readiness check after End.
+	Recovered media.Instant
+	// IsSiteWide is set if the event named the node's site.
+	IsSiteWide bool
 	// Disk is the scenario's disk option, or empty for a manual fault.
 	Disk string
 	// BytesPerSecond is the rate limit of the node's port, or zero.

@@ -35,6 +35,9 @@ func (h *History) Write(directory string) error {
 		"cameras.jsonl": h.writeCameraEvents,
 		"viewers.jsonl": h.writeViewerEvents,
 		"replays.jsonl": h.writeReplayEvents,
+
+		"consoles.jsonl":  h.writeConsoleEvents,
+		"timelines.jsonl": h.writeTimelineEvents,
 	} {
 		file, err := os.Create(filepath.Join(directory, name))
 		if err == nil {

@@ -29,8 +29,10 @@ import (
 const (
 	defaultNodeCount = 3
 	defaultMemoryMiB = 1024
-	maxNodeCount     = 250
-	startTimeout     = 2 * time.Minute
+	maxNodeCount     = 256
+	// A start may take startTimeout, and startTimeoutPerNode for each node.
+	startTimeout        = 2 * time.Minute
+	startTimeoutPerNode = time.Second
 )
 
 // Options configures a Cluster. Every field has a default.
@@ -40,8 +42,10 @@ type Options struct {
 	// Directory is where the cluster creates its own temporary directory, which Close removes.
 	Directory string
 	// LogDirectory, if set, receives the nodes' logs and survives Close.
-	LogDirectory     string
-	NodeCount        int
+	LogDirectory string
+	NodeCount    int
+	// SpareNodeCount further nodes have the next indexes, and do not run until AddNode.
+	SpareNodeCount   int
 	MemoryMiB        int
 	ReorderBudgetMiB float64
 	// Partitionable passes all traffic between nodes through proxies, which Partition and CutLink need.
@@ -69,6 +73,7 @@ type Cluster struct {
 	network   *network
 	ports     loopback.PortAllocator
 	client    *client.Client
+	joinToken string
 
 	exitMutex sync.Mutex // A leaf lock.
 	exits     []Exit
@@ -78,10 +83,10 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	options.NodeCount = cmp.Or(options.NodeCount, defaultNodeCount)
 	options.MemoryMiB = cmp.Or(options.MemoryMiB, defaultMemoryMiB)
-	if options.NodeCount < 1 || options.NodeCount > maxNodeCount {
-		return nil, fmt.Errorf("start a local cluster: node count %d is not between 1 and %d", options.NodeCount, maxNodeCount)
+	if count := options.NodeCount + options.SpareNodeCount; options.NodeCount < 1 || count > maxNodeCount {
+		return nil, fmt.Errorf("start a local cluster: node count %d is not between 1 and %d", count, maxNodeCount)
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+time.Duration(options.NodeCount)*startTimeoutPerNode)
 	defer cancel()
 	c := &Cluster{options: options}
 	err := c.resolvePaths()
@@ -131,24 +136,34 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if c.client, err = client.New(c.ClientConfig()); err != nil {
 		return err
 	}
-	for index, h := range c.hosts {
-		h.config.Cluster.JoinToken = initResult.JoinToken // With it, a node whose disk was emptied joins again.
-		if err := h.writeConfig(); err != nil {
-			return err
-		}
-		if index > 0 {
-			joining, cancel := c.hosts[0].limitToProcess(ctx)
-			err := cluster.Join(joining, h.config, initResult.JoinToken, logger)
-			cancel()
-			if err != nil {
-				return fmt.Errorf("%w\n%s", err, c.hosts[0].ReadLogTail())
-			}
-		}
-		if err := c.Restart(index, DiskKeep); err != nil {
-			return err
+	c.joinToken = initResult.JoinToken
+	if err := c.startNewNode(0); err != nil {
+		return err
+	}
+	joining, cancel := c.hosts[0].limitToProcess(ctx)
+	defer cancel()
+	for index := 1; index < c.options.NodeCount; index++ {
+		if err := c.AddNode(joining, index); err != nil {
+			return fmt.Errorf("%w\n%s", err, c.hosts[0].ReadLogTail())
 		}
 	}
 	return nil
+}
+
+// AddNode joins a spare node to the cluster and starts it. Nodes must be added in the order of their indexes.
+func (c *Cluster) AddNode(ctx context.Context, index int) error {
+	if err := cluster.Join(ctx, c.hosts[index].config, c.joinToken, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	return c.startNewNode(index)
+}
+
+func (c *Cluster) startNewNode(index int) error {
+	// With the token, a node whose disk was emptied joins again.
+	if err := c.Reconfigure(index, func(node *config.Node) { node.Cluster.JoinToken = c.joinToken }); err != nil {
+		return err
+	}
+	return c.Restart(index, DiskKeep)
 }
 
 // Close kills the nodes and removes their data.
@@ -191,12 +206,12 @@ func (c *Cluster) Nodes() []Node {
 // Client returns the cluster's own administrator client.
 func (c *Cluster) Client() *client.Client { return c.client }
 
-// ClientConfig returns a configuration with every node's URL and the administrator's token.
+// ClientConfig returns a configuration with the URL of every node but the spare ones, and the administrator's token.
 func (c *Cluster) ClientConfig() client.Config {
 	authorities := x509.NewCertPool()
 	authorities.AppendCertsFromPEM(c.AuthorityPEM)
 	clientConfig := client.Config{Token: c.Administrator.APIToken, TLS: &tls.Config{RootCAs: authorities}}
-	for _, h := range c.hosts {
+	for _, h := range c.hosts[:c.options.NodeCount] {
 		clientConfig.Addresses = append(clientConfig.Addresses, h.BaseURL)
 	}
 	return clientConfig

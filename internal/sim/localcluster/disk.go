@@ -80,6 +80,9 @@ func (c *Cluster) SnapshotDisks(indexes ...int) error {
 func (h *host) snapshotDisk() error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if err := os.MkdirAll(h.DiskDirectory, 0o700); err != nil { // A spare node has none.
+		return err
+	}
 	resume := func() {}
 	if p := h.getRunning(); p != nil && p.handle.Signal(syscall.SIGSTOP) == nil {
 		resume = func() {

@@ -38,7 +38,7 @@ func (c *Cluster) createHosts() error {
 	}
 	address := loopback.DrawSubnet()
 	var controlAddresses []string
-	for index := range c.options.NodeCount {
+	for index := range c.options.NodeCount + c.options.SpareNodeCount {
 		address = address.Next()
 		h, err := c.createHost(index, address, &c.ports)
 		if err = errors.Join(c.ports.Err, err); err != nil {
@@ -48,7 +48,7 @@ func (c *Cluster) createHosts() error {
 		controlAddresses = append(controlAddresses, h.config.Cluster.Advertise)
 	}
 	for _, h := range c.hosts {
-		h.config.Cluster.JoinAddresses = controlAddresses
+		h.config.Cluster.JoinAddresses = controlAddresses[:c.options.NodeCount]
 		if err := c.addProxies(h); err != nil {
 			return err
 		}

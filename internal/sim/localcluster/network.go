@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 
 	"example.com/fieldcam/internal/sim/link"
@@ -14,6 +15,23 @@ var errNotPartitionable = errors.New("the local cluster was started without Opti
 // Partition cuts the node off from all other nodes. Cameras and viewers still reach it.
 func (c *Cluster) Partition(index int) error {
 	return c.changeNetwork(func(n *network) { n.isolated[c.hosts[index]] = true })
+}
+
+// Isolate cuts the given nodes off from all other nodes until heal is called. They still reach each other.
+func (c *Cluster) Isolate(indexes ...int) (heal func(), err error) {
+	addCuts := func(count int) error {
+		return c.changeNetwork(func(n *network) {
+			for _, inside := range indexes {
+				for outside, h := range c.hosts {
+					if !slices.Contains(indexes, outside) {
+						n.cutCounts[direction{c.hosts[inside], h}] += count
+						n.cutCounts[direction{h, c.hosts[inside]}] += count
+					}
+				}
+			}
+		})
+	}
+	return func() { _ = addCuts(-1) }, addCuts(1)
 }
 
 // CutLink stops all bytes from one node to another, on connections that either has opened. Bytes in
@@ -61,14 +79,15 @@ type network struct {
 	cancel   context.CancelFunc
 	group    sync.WaitGroup
 
-	mutex    sync.Mutex // A leaf lock.
-	changed  sync.Cond
-	isolated map[*host]bool
-	cut      map[direction]bool
+	mutex     sync.Mutex // A leaf lock.
+	changed   sync.Cond
+	isolated  map[*host]bool
+	cut       map[direction]bool
+	cutCounts map[direction]int
 }
 
 func newNetwork() *network {
-	n := &network{isolated: map[*host]bool{}, cut: map[direction]bool{}}
+	n := &network{isolated: map[*host]bool{}, cut: map[direction]bool{}, cutCounts: map[direction]int{}}
 	n.changed.L = &n.mutex
 	n.lifetime, n.cancel = context.WithCancel(context.Background())
 	return n
@@ -85,7 +104,7 @@ func (n *network) close() {
 func (n *network) waitUntilOpen(l direction) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for n.lifetime.Err() == nil && (n.cut[l] || l.from != l.to && l.from != nil && l.to != nil && (n.isolated[l.from] || n.isolated[l.to])) {
+	for n.lifetime.Err() == nil && (n.cut[l] || n.cutCounts[l] > 0 || l.from != l.to && l.from != nil && l.to != nil && (n.isolated[l.from] || n.isolated[l.to])) {
 		n.changed.Wait()
 	}
 }

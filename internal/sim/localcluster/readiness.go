@@ -14,7 +14,9 @@ import (
 
 const (
 	readinessPollInterval = 20 * time.Millisecond
-	readinessCheckTimeout = 5 * time.Second
+	// readinessPollIntervalPerNode bounds the rate of checks of all nodes together.
+	readinessPollIntervalPerNode = 5 * time.Millisecond
+	readinessCheckTimeout        = 5 * time.Second
 )
 
 // WaitUntilReady waits until every node that is neither down nor paused is ready, has a quorum and
@@ -22,7 +24,7 @@ const (
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	var active []*host
 	for _, h := range c.hosts {
-		if p := h.process.Load(); !p.exitRequested.Load() && !p.paused.Load() {
+		if p := h.process.Load(); p != nil && !p.exitRequested.Load() && !p.paused.Load() {
 			active = append(active, h)
 		}
 	}
@@ -53,7 +55,7 @@ func (c *Cluster) waitForNode(ctx context.Context, h *host, active []*host) erro
 		if err := checkNode(context.WithoutCancel(ctx), nodeClient, h, active); err == nil || ctx.Err() != nil {
 			return err
 		}
-		time.Sleep(readinessPollInterval)
+		time.Sleep(max(readinessPollInterval, time.Duration(len(active))*readinessPollIntervalPerNode))
 	}
 }
 
@@ -82,7 +84,7 @@ func checkNode(ctx context.Context, nodeClient *client.Client, h *host, active [
 		if !ok {
 			return fmt.Errorf("it does not reach %s", peer.Name)
 		}
-		rows = append(rows, control.NodeInfo{Draining: node.Draining})
+		rows = append(rows, control.NodeInfo{ID: peer.ID, Draining: node.Draining, FailureDomain: node.FailureDomain})
 	}
 	if required := voters.CountRequiredVoters(rows); !status.HasQuorum || voterCount < required {
 		return fmt.Errorf("it reports %d of %d voters, and has_quorum is %t", voterCount, required, status.HasQuorum)

@@ -9,12 +9,16 @@ import (
 // Camera is the plan of one camera.
 type Camera struct {
 	*Vehicle
+	// Index is the camera's index in the whole plan, also in a share.
+	Index   int
 	Group   string
 	Seed    scenario.Seed
 	Encoder encoder.Config
 	Tracks  encoder.Tracks
 	// RevokeTime is when the revocation of the camera's key is first requested, or media.Never.
 	RevokeTime media.Instant
+	// Alerts are in order of time.
+	Alerts []*Alert
 	// Clones are other devices with this camera's key, each with one run and a vehicle of its own.
 	Clones []*Camera
 
@@ -30,7 +34,8 @@ func (p *Plan) addCameras() {
 				start := media.Instant(drawDuration(p.Scenario.Warmup/2, seed.NewRandom("start")))
 				p.Vehicles = append(p.Vehicles, newVehicle(group, seed, Interval{start, media.Never}, p.DrainEnd))
 			}
-			p.Cameras = append(p.Cameras, p.Vehicles[len(p.Vehicles)-1].addCamera(group, seed))
+			camera := p.Vehicles[len(p.Vehicles)-1].addCamera(group, seed)
+			camera.Index, p.Cameras = len(p.Cameras), append(p.Cameras, camera)
 		}
 	}
 }

@@ -30,11 +30,16 @@ type Plan struct {
 	// Vehicles does not include those of clones.
 	Vehicles []*Vehicle
 	Viewers  []*Viewer
+	Consoles []*Console
+	// Alerts are those of the whole scenario, also in a share, whose consoles show them all.
+	Alerts []*Alert
+	// RegisteredCameraCount is the number of further cameras, which never connect.
+	RegisteredCameraCount int
 	// Actions are the events that act on the cluster. All other events are part of Cameras and Viewers.
 	Actions []Action
 }
 
-// Action is a key_revoke, replay or node event.
+// Action is an event that a client or the operator performs on the cluster.
 type Action struct {
 	scenario.Event
 	Start media.Instant
@@ -54,12 +59,16 @@ func Build(spec *scenario.Scenario) *Plan {
 		Scenario: spec,
 		Measured: Interval{media.Instant(spec.Warmup.Duration()), media.Instant(spec.CaptureEnd())},
 		DrainEnd: media.Instant(spec.CaptureEnd() + spec.Drain.Duration()),
+
+		RegisteredCameraCount: spec.RegisteredCameras,
 	}
 	p.addCameras()
 	p.addViewers()
 	for i, event := range spec.Events {
 		p.addEvent(event, spec.Seed.Derive("event", i).NewRandom("targets"))
 	}
+	p.delayAlertsToRuns()
+	p.addConsoles()
 	return p
 }
 
@@ -67,7 +76,16 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 	action := Action{Event: event, Start: p.Measured.Start.Add(event.At.Duration())}
 	candidates := p.shuffleCameras(event.Group, random)
 	switch event.Type {
-	case scenario.NodeKill, scenario.NodePause, scenario.NodePartition, scenario.NodeDegrade, scenario.ArchiveOutage:
+	default:
+		p.Actions = append(p.Actions, action)
+	case scenario.Alert:
+		for _, index := range limitCount(candidates, event.Count) {
+			p.addAlert(p.Cameras[index], action.Start.Add(drawDuration(event.Within, random)))
+		}
+	case scenario.FootageRequest:
+		for _, index := range limitCount(candidates, event.Count) {
+			action.Cameras, action.NodeOrders = append(action.Cameras, index), append(action.NodeOrders, random.Perm(p.Scenario.Nodes))
+		}
 		p.Actions = append(p.Actions, action)
 	case scenario.Replay:
 		for range event.Count {

@@ -12,10 +12,14 @@ import (
 type Share struct{ Index, Count int }
 
 // SelectShare returns the part of p that one load host runs: some vehicles, and every feed and action
-// of their cameras. One clock therefore times all that concerns a camera. Vehicles in cells affect
+// of their cameras, and some consoles. One clock therefore times all that concerns a camera. Vehicles in cells affect
 // each other, so the first share has them all.
 func (p *Plan) SelectShare(share Share) *Plan {
-	part := &Plan{Scenario: p.Scenario, Measured: p.Measured, DrainEnd: p.DrainEnd}
+	part := &Plan{Scenario: p.Scenario, Measured: p.Measured, DrainEnd: p.DrainEnd, Alerts: p.Alerts}
+	part.RegisteredCameraCount = (p.RegisteredCameraCount + share.Count - 1 - share.Index) / share.Count
+	for index := share.Index; index < len(p.Consoles); index += share.Count {
+		part.Consoles = append(part.Consoles, p.Consoles[index])
+	}
 	indexes := map[*Camera]int{}
 	for index, vehicle := range p.Vehicles {
 		if slices.ContainsFunc(vehicle.Paths, func(path *link.Profile) bool { return path.Cell() != "" }) {
@@ -40,7 +44,7 @@ func (p *Plan) SelectShare(share Share) *Plan {
 		}
 	}
 	for _, action := range p.Actions {
-		if selected := action.selectCameras(findCamera); len(selected.Cameras) > 0 || action.Type.IsNodeFault() {
+		if selected := action.selectCameras(findCamera); len(selected.Cameras) > 0 || action.Type.NeedsHostAccess() {
 			part.Actions = append(part.Actions, selected)
 		}
 	}
@@ -73,7 +77,7 @@ func (a Action) selectCameras(findCamera cameraFinder) Action {
 	for i, camera := range a.Cameras {
 		if index, isSelected := findCamera(camera); isSelected {
 			selected.Cameras = append(selected.Cameras, index)
-			if a.Type == scenario.Replay {
+			if a.Type != scenario.KeyRevoke {
 				selected.NodeOrders = append(selected.NodeOrders, a.NodeOrders[i])
 			}
 		}

@@ -19,8 +19,12 @@ func (r *Report) MergeCounts(other *Report) {
 	r.Recording.WholeRun.add(other.Recording.WholeRun)
 	r.Recording.DrainS = max(r.Recording.DrainS, other.Recording.DrainS)
 	r.Replay.Failed += other.Replay.Failed
-	if r.Nodes == nil { // Every host observes the same nodes.
-		r.Cost, r.Nodes = other.Cost, other.Nodes
+	for index, node := range other.Nodes { // Each node is observed by one host.
+		if index == len(r.Nodes) {
+			r.Nodes = append(r.Nodes, node)
+		} else if len(node.Samples) > 0 {
+			r.Nodes[index] = node
+		}
 	}
 	r.Simulator.merge(other.Simulator)
 	for violation, count := range other.Violations {

@@ -17,11 +17,14 @@ type Report struct {
 	Bottleneck  Bottleneck       `json:"bottleneck"`
 	Join        Join             `json:"join"`
 	Reconnect   Reconnect        `json:"reconnect"`
-	Failover    PictureAge       `json:"failover"`
+	Failover    Failover         `json:"failover"`
 	Revoke      Revoke           `json:"revoke"`
 	Recording   Recording        `json:"recording"`
 	Replay      Replay           `json:"replay"`
 	Uplink      Uplink           `json:"uplink"`
+	Console     Console          `json:"console"`
+	Alerts      Alerts           `json:"alerts"`
+	Sites       Sites            `json:"sites"`
 	Cost        Cost             `json:"cost"`
 	Simulator   Simulator        `json:"simulator"`
 	// Violations has a count for every Violation that is not in Unchecked.
@@ -83,9 +86,26 @@ type Bottleneck struct {
 	Utilization *float64 `json:"utilization"`
 }
 
-// PictureAge holds a distribution of picture ages.
-type PictureAge struct {
+// Failover holds the peak picture ages after node faults, of the subscriptions that had a picture before.
+type Failover struct {
 	PictureAgeMs *Percentiles `json:"picture_age_ms"`
+	// OwnerPictureAgeMs covers the subscriptions whose camera's owner the fault hit.
+	OwnerPictureAgeMs *Percentiles `json:"owner_picture_age_ms"`
+}
+
+// Console holds the figures of the consoles' maps.
+type Console struct {
+	PositionAgeMs *Percentiles `json:"position_age_ms"`
+}
+
+// Alerts holds the figures of alert events.
+type Alerts struct {
+	DelayMs *Percentiles `json:"delay_ms"`
+}
+
+// Sites holds the cost in traffic between sites.
+type Sites struct {
+	TrafficRatio *float64 `json:"traffic_ratio"`
 }
 
 // Join holds the figures of opening a feed.
@@ -143,6 +163,10 @@ type Cost struct {
 	CamerasPerCore *float64 `json:"cameras_per_core"`
 	NodePeakRSSMiB float64  `json:"node_peak_rss_mib"`
 	ReorderPeakMiB *float64 `json:"reorder_peak_mib"`
+	// MedianNodeCores leaves out the nodes that used no CPU.
+	MedianNodeCores  *float64 `json:"median_node_cores"`
+	Imbalance        *float64 `json:"imbalance"`
+	IdleCoresPerNode *float64 `json:"idle_cores_per_node"`
 }
 
 // Simulator holds the figures of the load generator itself.
@@ -156,7 +180,12 @@ type Simulator struct {
 
 // Node holds one node's resources over time.
 type Node struct {
-	Samples []NodeSample `json:"samples"`
+	Site int `json:"site"`
+	// Cores covers the measured time, and FinalCores its last 5 s. FinalCores is 0 for a node that was not running then.
+	Cores      float64      `json:"cores"`
+	FinalCores float64      `json:"final_cores"`
+	PeakRSSMiB float64      `json:"peak_rss_mib"`
+	Samples    []NodeSample `json:"samples"`
 }
 
 // NodeSample is one reading of a node's metrics.

@@ -45,6 +45,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addPercentileRow("picture age, displayed", r.Live.DisplayedAgeMs)
 	table.addPercentileRow("picture age, slow viewers", r.SlowViewers.PictureAgeMs)
 	table.addPercentileRow("picture age, failover peak", r.Failover.PictureAgeMs)
+	table.addPercentileRow("  where the owner was hit", r.Failover.OwnerPictureAgeMs)
+	table.addPercentileRow("position age at consoles", r.Console.PositionAgeMs)
+	table.addPercentileRow("alert to consoles", r.Alerts.DelayMs)
 	table.addPercentileRow("join to first frame", r.Join.FirstFrameMs)
 	table.addPercentileRow("join to live", r.Join.LiveMs)
 	table.addPercentileRow("reconnect to first ack", r.Reconnect.ResumeMs)
@@ -66,6 +69,15 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	if r.Cost.CamerasPerCore != nil {
 		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB", r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB)
+	}
+	if r.Cost.Imbalance != nil {
+		table.addRow("busiest node", "%.2f times the mean, in the last 5 s", *r.Cost.Imbalance)
+	}
+	if r.Cost.IdleCoresPerNode != nil {
+		table.addRow("idle node", "%.3f cores", *r.Cost.IdleCoresPerNode)
+	}
+	if r.Sites.TrafficRatio != nil {
+		table.addRow("bytes between sites", "%.3f times the recording", *r.Sites.TrafficRatio)
 	}
 	table.addRow("simulator", "%.2f cores, peak RSS %.0f MiB; set-up %.1f s, verification %.1f s",
 		r.Simulator.Cores, r.Simulator.PeakRSSMiB, r.Simulator.SetupS, r.Simulator.VerificationS)

@@ -20,11 +20,13 @@ const (
 	UnmarkedDelay    Violation = "unmarked_delay"
 	MemoryBudget     Violation = "memory_budget"
 	NodeCrash        Violation = "node_crash"
+	AlertLost        Violation = "alert_lost"
+	FalseGapState    Violation = "false_gap_state"
 )
 
 var allViolations = []Violation{
 	AcknowledgedLost, UnderReplicated, CorruptFrame, RecordingGap, CaptureTimeError, EpochConflict,
-	StaleEpochFrame, RevokedFrame, Order, UnreportedGap, UnmarkedDelay, MemoryBudget, NodeCrash,
+	StaleEpochFrame, RevokedFrame, Order, UnreportedGap, UnmarkedDelay, MemoryBudget, NodeCrash, AlertLost, FalseGapState,
 }
 
 const maxExamples = 5

@@ -25,10 +25,19 @@ const (
 	NodeDegrade   EventType = "node_degrade"
 	SiteLimit     EventType = "site_limit"
 	ArchiveOutage EventType = "archive_outage"
+
+	NodeStop       EventType = "node_stop"
+	NodeAdd        EventType = "node_add"
+	SiteLink       EventType = "site_link"
+	Alert          EventType = "alert"
+	FootageRequest EventType = "footage_request"
 )
 
-// IsNodeFault reports whether events of type t act on a node.
+// IsNodeFault reports whether events of type t act on a node, or on all nodes of a site.
 func (t EventType) IsNodeFault() bool { return slices.Contains(eventFields[t].required, "node") }
+
+// NeedsHostAccess reports whether events of type t act on the nodes' processes or network, which no client can.
+func (t EventType) NeedsHostAccess() bool { return t.IsNodeFault() || t == NodeAdd || t == SiteLink }
 
 // Values of Event.Disk.
 const (
@@ -37,7 +46,7 @@ const (
 	DiskOld   = "old"
 )
 
-// eventFields lists the fields of each event type beside at_s and type.
+// eventFields lists the fields of each event type beside at_s and type. The field site may replace node.
 var eventFields = map[EventType]struct{ required, optional []string }{
 	LinkOutage:    {[]string{"duration_s"}, []string{"count", "group", "paths", "recover_within_s"}},
 	LinkChange:    {[]string{"duration_s"}, []string{"count", "group", "paths", "extra_delay_ms", "capacity_factor", "loss"}},
@@ -52,6 +61,12 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s"}},
 	SiteLimit:     {[]string{"duration_s", "mbit_s"}, []string{"queue_ms", "paths"}},
 	ArchiveOutage: {[]string{"duration_s"}, nil},
+
+	NodeStop:       {[]string{"node", "duration_s"}, nil},
+	NodeAdd:        {[]string{"count"}, nil},
+	SiteLink:       {[]string{"sites", "duration_s"}, []string{"cut", "extra_delay_ms", "mbit_s"}},
+	Alert:          {nil, []string{"count", "group", "within_s"}},
+	FootageRequest: {[]string{"age_s", "length_s"}, []string{"count", "group"}},
 }
 
 // Event is one scheduled fault or burst of load. Its Type decides which fields apply.
@@ -79,6 +94,11 @@ type Event struct {
 	// MbitS is nil for an unlimited rate.
 	MbitS   *float64 `json:"mbit_s"`
 	QueueMs float64  `json:"queue_ms"`
+	// Site, unless nil, replaces Node.
+	Site  *int    `json:"site"`
+	Sites []int   `json:"sites"`
+	IsCut bool    `json:"cut"`
+	Age   Seconds `json:"age_s"`
 }
 
 // UnmarshalJSON implements json.Unmarshaler. A field of another event type is an unknown field.
@@ -97,6 +117,12 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	required := append([]string{"at_s", "type"}, allowed.required...)
+	if index := slices.Index(required, "node"); index >= 0 && e.Site != nil {
+		if present["node"] != nil {
+			return fmt.Errorf("%s event: fields \"node\" and \"site\" exclude each other", e.Type)
+		}
+		required[index] = "site"
+	}
 	for _, name := range required {
 		if present[name] == nil {
 			return fmt.Errorf("%s event: field %q is required", e.Type, name)

@@ -123,3 +123,10 @@ func (g *ViewerGroup) UnmarshalJSON(data []byte) error {
 	*g = ViewerGroup{Feeds: 1, ZipfS: 1.1}
 	return decodeStrictly("viewer group", data, (*fields)(g))
 }
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *ViewerLink) UnmarshalJSON(data []byte) error {
+	type fields ViewerLink
+	*l = ViewerLink{LossBurst: 3, QueueMs: 300}
+	return decodeStrictly("viewer link", data, (*fields)(l))
+}

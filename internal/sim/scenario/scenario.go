@@ -16,6 +16,12 @@ const (
 	LandingDirect = "direct"
 )
 
+// Values of CameraGroup.Upload.
+const (
+	UploadContinuous = "continuous"
+	UploadOnDemand   = "on_demand"
+)
+
 // Scenario is one simulation: a cluster, its cameras and viewers, and a list of events.
 type Scenario struct {
 	Name          string `json:"name"`
@@ -29,6 +35,11 @@ type Scenario struct {
 	Warmup           Seconds `json:"warmup_s"`
 	Duration         Seconds `json:"duration_s"`
 	Drain            Seconds `json:"drain_s"`
+	// Sites is nil for nodes with no failure domain.
+	Sites *Sites `json:"sites,omitempty"`
+	// RegisteredCameras is the number of further cameras, which never connect.
+	RegisteredCameras int `json:"registered_cameras"`
+	Consoles          int `json:"consoles"`
 	// Archive is nil for nodes with no archive.
 	Archive *Archive `json:"archive,omitempty"`
 	// Cells are the uplinks that modems share, by name.
@@ -66,6 +77,9 @@ type CameraGroup struct {
 	// Location is nil for vehicles with no GPS.
 	Location *Location `json:"location"`
 	Paths    []Path    `json:"paths"`
+	Upload   string    `json:"upload"`
+	// Backlog is the unsent footage with which the spool starts.
+	Backlog Seconds `json:"backlog_s"`
 }
 
 // Location is the circle in which each vehicle's fixed position is drawn.
@@ -97,7 +111,8 @@ type Path struct {
 	// PolicerKB is the size of the token bucket that replaces the queue, or nil.
 	PolicerKB *float64 `json:"policer_kb"`
 	// Cell is a key of Scenario.Cells, or empty.
-	Cell string `json:"cell"`
+	Cell        string `json:"cell"`
+	IsUnmetered bool   `json:"unmetered"`
 }
 
 // Walk is an uplink capacity that follows a reflected random walk.
@@ -127,11 +142,22 @@ type ViewerGroup struct {
 	DownlinkKbps *Range `json:"downlink_kbps"`
 	// CameraGroup is empty for feeds from any group.
 	CameraGroup string `json:"camera_group"`
+	// Link is nil for viewers whose packets reach the nodes directly.
+	Link *ViewerLink `json:"link"`
+}
+
+// ViewerLink describes the link that each IP packet of a viewer passes, in both directions.
+type ViewerLink struct {
+	Kbps      Range   `json:"kbps"`
+	DelayMs   Range   `json:"delay_ms"`
+	Loss      Range   `json:"loss"`
+	LossBurst float64 `json:"loss_burst"`
+	QueueMs   float64 `json:"queue_ms"`
 }
 
 // DefaultCameraGroup returns a camera group in which every optional field has its default.
 func DefaultCameraGroup() CameraGroup {
-	return CameraGroup{BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1}
+	return CameraGroup{BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1, Upload: UploadContinuous}
 }
 
 // DefaultPath returns a path without a capacity, in which every other field has its default.
@@ -159,6 +185,8 @@ func (s *Scenario) Scale(factor float64) error {
 			*count = max(1, int(math.Round(float64(*count)*factor)))
 		}
 	}
+	scale(&s.RegisteredCameras)
+	scale(&s.Consoles)
 	for i := range s.Cameras {
 		scale(&s.Cameras[i].Count)
 	}
@@ -166,8 +194,9 @@ func (s *Scenario) Scale(factor float64) error {
 		scale(&s.Viewers[i].Count)
 	}
 	for i := range s.Events {
-		scale(&s.Events[i].Count)
-		if event := &s.Events[i]; event.Type == SiteLimit {
+		event := &s.Events[i]
+		scale(&event.Count)
+		if event.Type == SiteLimit {
 			event.MbitS = new(*event.MbitS * factor)
 		}
 	}

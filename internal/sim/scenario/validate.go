@@ -9,7 +9,7 @@ import (
 
 // Limits of a scenario. They keep every time and size within its integer type.
 const (
-	maxNodes     = 64
+	maxNodes     = 256
 	maxCameras   = 100_000
 	maxViewers   = 100_000
 	maxFeeds     = 64
@@ -22,6 +22,7 @@ const (
 	maxMemoryMiB = 1 << 20
 	maxAudioKbps = 10_000
 
+	maxRegisteredCameras = 1_000_000
 	maxCamerasPerVehicle = 16
 	// A location's circle does not reach a pole.
 	maxLatitude = 85
@@ -74,6 +75,12 @@ func (s *Scenario) validate() error {
 	v.checkBetween("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	v.checkPositive("duration_s", float64(s.Duration), maxSeconds)
 	v.checkBetween("drain_s", float64(s.Drain), 0, maxSeconds)
+	v.checkSites(s)
+	if count := s.CountAllNodes(); count > s.Nodes {
+		v.checkBetween("the number of nodes after all node_add events", float64(count), 2, maxNodes)
+	}
+	v.checkBetween("registered_cameras", float64(s.RegisteredCameras), 0, maxRegisteredCameras)
+	v.checkBetween("consoles", float64(s.Consoles), 0, maxViewers)
 	if s.Archive != nil {
 		v.checkBetween("archive.local_retention_s", float64(s.Archive.LocalRetention), 0, maxSeconds)
 	}
@@ -85,7 +92,7 @@ func (s *Scenario) validate() error {
 	for i, group := range s.Cameras {
 		v.checkCameraGroup(fmt.Sprintf("cameras[%d].", i), group, cellNames)
 		cameraCount += float64(group.Count)
-		frameCount += float64(group.Count) * group.FPS * float64(s.Warmup+s.Duration)
+		frameCount += float64(group.Count) * group.FPS * float64(group.Backlog+s.Warmup+s.Duration)
 	}
 	v.checkBetween("the number of cameras", cameraCount, 1, maxCameras)
 	v.checkBetween("the number of frames", max(frameCount, 0), 0, maxFrames)
@@ -113,6 +120,8 @@ func (v *validator) checkCameraGroup(prefix string, group CameraGroup, cellNames
 	v.checkBetween(prefix+"size_jitter", group.SizeJitter, 0, 10)
 	v.checkRange(prefix+"clock_offset_ms", group.ClockOffsetMs, -maxOffsetMs, maxOffsetMs)
 	v.checkTracks(prefix, group)
+	v.checkChoice(prefix+"upload", group.Upload, UploadContinuous, UploadOnDemand)
+	v.checkBetween(prefix+"backlog_s", float64(group.Backlog), 0, maxSeconds)
 	v.checkBetween(prefix+"cameras_per_vehicle", float64(group.CamerasPerVehicle), 1, maxCamerasPerVehicle)
 	v.checkBetween("the length of "+prefix+"paths", float64(len(group.Paths)), 1, maxPaths)
 	for i, path := range group.Paths {
@@ -201,6 +210,13 @@ func (v *validator) checkViewerGroup(prefix string, group ViewerGroup, s *Scenar
 	if group.DownlinkKbps != nil {
 		v.checkRange(prefix+"downlink_kbps", *group.DownlinkKbps, 1, maxKbps)
 	}
+	if link := group.Link; link != nil {
+		v.checkRange(prefix+"link.kbps", link.Kbps, 1, maxKbps)
+		v.checkRange(prefix+"link.delay_ms", link.DelayMs, 0, maxDelayMs)
+		v.checkRange(prefix+"link.loss", link.Loss, 0, 1)
+		v.checkBetween(prefix+"link.loss_burst", link.LossBurst, 1, 1e6)
+		v.checkPositive(prefix+"link.queue_ms", link.QueueMs, maxDelayMs)
+	}
 }
 
 // checkGroupName accepts an empty name, which stands for every camera group.
@@ -242,14 +258,16 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 		v.checkRange(prefix+"loss", *event.Loss, 0, 1)
 	}
 	v.checkBetween(prefix+"within_s", float64(event.Within), 0, maxSeconds)
-	if event.Type == Replay {
+	v.checkBetween(prefix+"age_s", float64(event.Age), 0, maxSeconds)
+	v.checkEventSites(prefix, event, s)
+	if event.Type == Replay || event.Type == FootageRequest {
 		v.checkPositive(prefix+"length_s", float64(event.Length), maxSeconds)
 	}
 	if event.Type == ArchiveOutage && s.Archive == nil {
 		v.addFault("%stype is %s, and the scenario has no archive", prefix, event.Type)
 	}
 	if event.Node != BusiestNode {
-		v.checkBetween(prefix+"node", float64(event.Node), 0, float64(s.Nodes-1))
+		v.checkBetween(prefix+"node", float64(event.Node), 0, float64(s.CountNodesAt(event.At)-1))
 	}
 	v.checkChoice(prefix+"disk", event.Disk, DiskKeep, DiskEmpty, DiskOld)
 }
