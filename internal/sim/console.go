@@ -107,17 +107,29 @@ func (c *console) applyAlertUpdate(update client.AlertUpdate, isConnected bool, 
 	}
 }
 
-// followCameras polls the whole list once, and waits as long as the browser console does.
+// followCameras reads one stream of the camera list's first page and the area's units until it fails. The first update
+// replaces the positions of the previous stream.
 func (c *console) followCameras(ctx context.Context, api *client.Client) {
-	list, _ := api.ListCameras(ctx, client.CameraFilter{})
-	c.mutex.Lock()
-	for _, camera := range list.Cameras {
-		if camera.Position != nil {
-			c.positionTimes[camera.Name] = camera.PositionTime
+	area := c.plan.Area
+	view := client.NewConsoleView(client.Area{West: area.West, South: area.South, East: area.East, North: area.North}, nil)
+	names, positionTimes := map[client.CameraID]string{}, map[string]media.Timestamp{}
+	for update, err := range api.FollowCameras(ctx, view) {
+		if err != nil {
+			return
 		}
+		c.mutex.Lock()
+		c.positionTimes = positionTimes
+		for _, id := range update.RemovedUnits {
+			delete(positionTimes, names[id])
+		}
+		for _, unit := range update.Units {
+			if unit.Name != "" {
+				names[unit.Camera] = unit.Name
+			}
+			positionTimes[names[unit.Camera]] = unit.Time
+		}
+		c.mutex.Unlock()
 	}
-	c.mutex.Unlock()
-	_ = wait.Sleep(ctx, max(2*time.Second, time.Duration(len(list.Cameras))*time.Millisecond)-streamReconnectDelay)
 }
 
 // samplePositions records, in the measured time, what each console has of each connected camera in its area.

@@ -91,6 +91,30 @@ func (f *fixture) announceEpochBeforeLastFrame() {
 	f.device.Sessions = append(f.device.Sessions, history.Session{Time: 10899 * millisecond, Epoch: 3, Owner: 8})
 }
 
+// addMissedAlert adds an alert that neither of two consoles has.
+func (f *fixture) addMissedAlert(acknowledged media.Instant, isConnected bool) {
+	f.Alerts = []*history.Alert{{Camera: 1, Pressed: 2 * second, Acknowledged: acknowledged}}
+	for index := range 2 {
+		f.Consoles = append(f.Consoles, &history.Console{Index: index, End: f.End, IsConnected: isConnected, Alerts: []history.AlertArrival{{Time: media.Never}}})
+	}
+}
+
+// addTimeline adds node 0's answer, at 8 s, for the first 5 s. Nodes 1 and 2 hold all frames, and each node is a site.
+func (f *fixture) addTimeline(state string) {
+	f.Nodes = []*history.Node{{Site: 0}, {Site: 1}, {Site: 2}}
+	sequences := media.SequenceSet{{Start: getSequence(0), End: getSequence(110)}}
+	f.camera.Holdings = []history.Holding{{Node: 1, Sequences: sequences}, {Node: 2, Sequences: sequences}}
+	part := history.TimelineRange{TimeRange: media.TimeRange{Start: f.Origin, End: f.Origin.Add(5 * time.Second)}, State: state}
+	f.camera.Timelines = []*history.Timeline{{Requested: 8 * second, Answered: 9 * second, Ranges: []history.TimelineRange{part}}}
+}
+
+// addFault adds a fault from 7 s to 10 s to each of the given nodes.
+func (f *fixture) addFault(eventType string, nodeIndexes ...int) {
+	for _, index := range nodeIndexes {
+		f.Nodes[index].Faults = append(f.Nodes[index].Faults, history.Fault{Type: eventType, Start: 7 * second, End: 10 * second, Recovered: 10 * second})
+	}
+}
+
 type counts = map[report.Violation]int
 
 var violationTests = map[string]struct {
@@ -165,6 +189,27 @@ var violationTests = map[string]struct {
 	"undecodable frames are live":  {func(f *fixture) { f.dropDeliveries(25, 31, [2]int{25, 31}) }, counts{report.UnmarkedDelay: 1}},
 	"RSS passes the budget":        {func(f *fixture) { f.Nodes[0].PeakRSSBytes++ }, counts{report.MemoryBudget: 1}},
 	"node exits":                   {func(f *fixture) { f.Nodes[1].Crashes = []history.Crash{{Reason: "exit status 2"}} }, counts{report.NodeCrash: 1}},
+
+	"two consoles lack an alert":                {func(f *fixture) { f.addMissedAlert(3*second, true) }, counts{report.AlertLost: 1}},
+	"disconnected consoles lack an alert":       {func(f *fixture) { f.addMissedAlert(3*second, false) }, counts{}},
+	"consoles lack an unacknowledged alert":     {func(f *fixture) { f.addMissedAlert(media.Never, true) }, counts{}},
+	"timeline says saved for replayable frames": {func(f *fixture) { f.addTimeline(history.StateSaved) }, counts{}},
+	"timeline says saved for a missing frame": {func(f *fixture) {
+		f.addTimeline(history.StateSaved)
+		f.camera.FinalReplay.Frames = slices.Delete(f.camera.FinalReplay.Frames, 25, 26)
+	}, counts{report.FalseGapState: 1, report.AcknowledgedLost: 1, report.RecordingGap: 1}},
+	"timeline says lost for stored frames": {func(f *fixture) { f.addTimeline(history.StateLost) }, counts{report.FalseGapState: 1}},
+	"timeline says unavailable with one holder paused": {
+		func(f *fixture) { f.addTimeline(history.StateUnavailable); f.addFault("node_pause", 1) }, counts{report.FalseGapState: 1}},
+	"timeline says unavailable with both holders paused": {
+		func(f *fixture) { f.addTimeline(history.StateUnavailable); f.addFault("node_pause", 1, 2) }, counts{}},
+	"timeline of an isolated node says unavailable": {
+		func(f *fixture) { f.addTimeline(history.StateUnavailable); f.addFault("node_partition", 0) }, counts{}},
+	"timeline says unavailable with one holder paused and one cut off": {func(f *fixture) {
+		f.addTimeline(history.StateUnavailable)
+		f.addFault("node_pause", 1)
+		f.LinkFaults = []*history.LinkFault{{Sites: [2]int{2, 0}, End: media.Never}}
+	}, counts{}},
 }
 
 func TestViolationsAreCounted(t *testing.T) {

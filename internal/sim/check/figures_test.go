@@ -44,7 +44,7 @@ func TestFiguresOfCleanHistory(t *testing.T) {
 		AckMs:       newConstant(300), DrainS: 0.2, ArchiveOnlyRatio: new(0.0),
 	}, r.Recording)
 	assert.Equal(t, new(1.1), r.Uplink.OverheadRatio)
-	assert.Equal(t, report.Cost{NodeCores: 0.2, CamerasPerCore: new(5.0), NodePeakRSSMiB: 100}, r.Cost)
+	assert.Equal(t, report.Cost{NodeCores: 0.2, CamerasPerCore: new(5.0), NodePeakRSSMiB: 100, MedianNodeCores: new(0.1)}, r.Cost)
 	assert.Nil(t, r.Join.FirstFrameMs, "a join in warm-up is not counted")
 }
 
@@ -154,4 +154,40 @@ func TestLimitedViewerIsLeftOutOfLiveAndJoin(t *testing.T) {
 	assert.Zero(t, r.Live)
 	assert.Zero(t, r.Join)
 	assert.Equal(t, newConstant(80), r.SlowViewers.PictureAgeMs)
+}
+
+func TestFailoverCountsSubscriptionsWithAPictureAndTellsOwnersApart(t *testing.T) {
+	f := newFixture()
+	f.dropDeliveries(72, 80, [2]int{72, 80})
+	f.camera.Subscriptions = append(f.camera.Subscriptions, &history.Subscription{Start: 6 * second, End: 11 * second})
+	f.addFault("node_pause", 1)
+	assert.Equal(t, report.Failover{PictureAgeMs: newConstant(950)}, f.evaluate().Failover)
+	f.addFault("node_pause", 0)
+	assert.Equal(t, report.Failover{PictureAgeMs: newConstant(950), OwnerPictureAgeMs: newConstant(950)}, f.evaluate().Failover)
+	assert.Len(t, listNodeFaults(f.History), 1, "a site's fault counts once")
+}
+
+func TestConsoleFiguresAndImbalance(t *testing.T) {
+	f := newFixture()
+	f.Nodes[0].FinalCPUTime, f.Nodes[1].FinalCPUTime = 15*time.Second, 5*time.Second
+	f.Nodes = append(f.Nodes, &history.Node{}) // It is not running.
+	f.Alerts = []*history.Alert{{Pressed: 2 * second}}
+	f.Consoles = []*history.Console{{
+		End: f.End, Alerts: []history.AlertArrival{{Time: 2100 * millisecond, IsShown: true}},
+		Positions: []history.PositionSample{{Time: 5 * second, Captured: 3 * second}},
+	}}
+	r := f.evaluate()
+	assert.Equal(t, newConstant(100), r.Alerts.DelayMs)
+	assert.Equal(t, newConstant(2000), r.Console.PositionAgeMs)
+	assert.Equal(t, new(1.5), r.Cost.Imbalance)
+}
+
+func TestAlertIsLostIfAConsoleOfAnotherShareLacksIt(t *testing.T) {
+	cameraShare, consoleShare := newFixture(), newFixture()
+	cameraShare.Alerts = []*history.Alert{{Camera: 1, Acknowledged: 3 * second}}
+	consoleShare.addMissedAlert(media.Never, true)
+	totals := NewTotals()
+	totals.Merge(cameraShare.computeTotals())
+	totals.Merge(consoleShare.computeTotals())
+	assert.Equal(t, 1, totals.Summarize().Violations[report.AlertLost])
 }

@@ -25,6 +25,7 @@ func TestParseAppliesDefaults(t *testing.T) {
 		Nodes: 3, NodeMemoryMiB: 1024, Landing: "random", Warmup: 5, Duration: 10, Drain: 120,
 		Cameras: []CameraGroup{{
 			Group: "patrol", Count: 10, BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1,
+			Upload: UploadContinuous,
 			Paths: []Path{{
 				Capacity: Capacity{Walk: &Walk{MinKbps: 200, MaxKbps: 3000, StepMs: 500, StepKbps: 400}},
 				DelayMs:  Fixed(40), JitterMs: 5, Loss: Fixed(0.01), LossBurst: 3, QueueKB: 150, MTU: 1400,
@@ -45,7 +46,7 @@ func TestParseNamesTheFault(t *testing.T) {
 		`duration_s is 0`:                    []byte(`{}`),
 		`unknown field "node_count"`:         formatScenario(path, `, "node_count": 3`),
 		`field "nodes" holds string`:         formatScenario(path, `, "nodes": "3"`),
-		`nodes is 1, expected 2 to 64`:       formatScenario(path, `, "nodes": 1`),
+		`nodes is 1, expected 2 to 256`:      formatScenario(path, `, "nodes": 1`),
 		`landing is "nearest"`:               formatScenario(path, `, "landing": "nearest"`),
 		`unknown field "step"`:               formatScenario(`{"walk": {"step": 1}}`, ""),
 		`unknown field "mean"`:               formatScenario(`{"trace": {"file": "a.csv", "mean": 1}}`, ""),
@@ -69,6 +70,16 @@ func TestParseNamesTheFault(t *testing.T) {
 		`events[0].group is "drone"`:         formatEvent(`"type": "key_revoke", "group": "drone"`),
 		`count is 0`:                         formatEvent(`"type": "key_revoke", "count": 0`),
 		`an index in events[0].paths is 1, `: formatEvent(`"type": "link_outage", "duration_s": 1, "paths": [1]`),
+
+		`sites.count is 4`:                 formatScenario(path, `, "sites": {"count": 4}`),
+		`the scenario has no sites`:        formatEvent(`"type": "node_kill", "site": 0`),
+		`exclude each other`:               formatEvent(`"type": "node_kill", "site": 0, "node": 0`),
+		`unknown field "site"`:             formatEvent(`"type": "alert", "site": 0`),
+		`events[0].site is 3`:              formatScenario(path, `, "sites": {"count": 3}, "events": [{"at_s": 1, "type": "node_kill", "site": 3}]`),
+		`expected two different indexes`:   formatScenario(path, `, "sites": {"count": 3}, "events": [{"at_s": 1, "type": "site_link", "sites": [1, 1], "duration_s": 1}]`),
+		`after all node_add events is 303`: formatEvent(`"type": "node_add", "count": 300`),
+		`events[0].length_s is 0`:          formatEvent(`"type": "footage_request", "age_s": 1, "length_s": 0`),
+		`viewers[0].link.kbps is 0`:        formatScenario(path, `, "viewers": [{"link": {"delay_ms": 10}}]`),
 	} {
 		_, err := Parse(text)
 		assert.ErrorContains(t, err, expected)
@@ -165,4 +176,17 @@ func FuzzParseTrace(f *testing.F) {
 			require.Positive(t, series.MeanKbps)
 		}
 	})
+}
+
+func TestSitesAreConsecutiveBlocksAndAddedNodesTakeTurns(t *testing.T) {
+	parsed, err := Parse(formatScenario(`{"kbps": 1000}`, `, "nodes": 6, "sites": {"count": 3}, "consoles": 10, "registered_cameras": 100,
+		"events": [{"at_s": 1, "type": "node_add", "count": 4}, {"at_s": 2, "type": "node_kill", "node": 7}]`))
+	require.NoError(t, err)
+	var sites []int
+	for index := range parsed.CountAllNodes() {
+		sites = append(sites, parsed.GetSite(index))
+	}
+	assert.Equal(t, []int{0, 0, 1, 1, 2, 2, 0, 1, 2, 0}, sites)
+	require.NoError(t, parsed.Scale(0.5))
+	assert.Equal(t, []int{6, 3, 5, 50}, []int{parsed.Nodes, parsed.Sites.Count, parsed.Consoles, parsed.RegisteredCameras})
 }
