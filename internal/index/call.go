@@ -1,0 +1,130 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	// demotionPeriod is how long calls try an index node last after it has failed one.
+	demotionPeriod           = 5 * time.Second
+	reachabilityPollInterval = 20 * time.Millisecond
+)
+
+var (
+	// ErrNoIndexNode reports that no index node answered. The caller serves what it knows, and marks its answer.
+	ErrNoIndexNode = errors.New("no index node answered")
+	// ErrNotIndexNode is a node's answer to a caller whose control state is older or newer than its own.
+	ErrNotIndexNode = errors.New("the node is not an index node")
+
+	errUnreachable = errors.New("the node is unreachable")
+)
+
+// Forward calls attempt for one reachable index node after another until it returns nil, and otherwise returns an
+// error that wraps ErrNoIndexNode or that of ctx. This node comes first if it is one, then those of its failure
+// domain. The context of an attempt ends when the failure detector suspects its node.
+func (s *Service) Forward(ctx context.Context, attempt func(ctx context.Context, node mesh.NodeID) error) error {
+	failure := ErrNoIndexNode
+	for _, node := range s.rankIndexNodes() {
+		err := s.runWhileReachable(ctx, node, func(ctx context.Context) error { return attempt(ctx, node) })
+		if err == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !errors.Is(err, errUnreachable) {
+			s.failedCalls.Store(node, time.Now())
+		}
+		failure = fmt.Errorf("%w; node %d: %s", failure, node, err.Error())
+	}
+	s.metrics.unansweredCalls.Inc()
+	return failure
+}
+
+// ReachesIndexNode reports whether any index node is this node or reachable.
+func (s *Service) ReachesIndexNode() bool {
+	return slices.ContainsFunc(s.ListIndexNodes(), s.config.Mesh.IsReachable)
+}
+
+func (s *Service) rankIndexNodes() []mesh.NodeID {
+	current := s.membership.Load()
+	ranks := map[mesh.NodeID]int{}
+	for position, node := range current.members {
+		// The remainder spreads the callers over equally good nodes.
+		rank := (position + int(s.self)) % len(current.members)
+		switch failedAt, _ := s.failedCalls.Load(node); {
+		case failedAt != nil && time.Since(failedAt.(time.Time)) < demotionPeriod:
+			rank += 3 * NodeCount
+		case current.getDomain(node) != current.getDomain(s.self):
+			rank += 2 * NodeCount
+		case node != s.self:
+			rank += NodeCount
+		}
+		ranks[node] = rank
+	}
+	return slices.SortedFunc(slices.Values(current.members), func(a, b mesh.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
+}
+
+// runWhileReachable cancels call when the failure detector suspects node, and does not start it for a suspected one.
+func (s *Service) runWhileReachable(ctx context.Context, node mesh.NodeID, call func(context.Context) error) error {
+	if node == s.self {
+		return call(ctx)
+	}
+	if !s.config.Mesh.IsReachable(node) {
+		return errUnreachable
+	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		for wait.Sleep(ctx, reachabilityPollInterval) == nil {
+			if !s.config.Mesh.IsReachable(node) {
+				cancel()
+			}
+		}
+	})
+	return call(ctx)
+}
+
+// Call is a procedure that runs on an index node. It fails as Service.Forward does.
+type Call[Request, Response any] func(context.Context, Request) (Response, error)
+
+// NewCall serves method while this node is an index node, and returns the function that calls it through
+// Service.Forward, with timeout for each attempt. On an index node that is a plain call of serve, whose response is
+// not copied. An error of serve makes the caller try the next node.
+//
+// A subscription is a loop of calls whose request has the caller's cursor, and which serve delays until it has changes.
+func NewCall[Request, Response any](
+	s *Service, method rpc.Method[Request, Response], timeout time.Duration, serve func(context.Context, Request) (Response, error),
+) Call[Request, Response] {
+	method.Handle(s.config.Mesh.Mux(), func(ctx context.Context, request Request) (response Response, err error) {
+		if !s.IsIndexNode() {
+			return response, ErrNotIndexNode
+		}
+		return serve(ctx, request)
+	})
+	return func(ctx context.Context, request Request) (response Response, err error) {
+		err = s.Forward(ctx, func(ctx context.Context, node mesh.NodeID) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if node == s.self {
+				response, err = serve(ctx, request)
+			} else {
+				response, err = method.Send(ctx, rpc.BindNode(s.config.Mesh.SendRequest, node), request)
+			}
+			return err
+		})
+		return response, err
+	}
+}

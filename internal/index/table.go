@@ -1,0 +1,207 @@
+package index
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/cluster/rpc"
+)
+
+const entriesPerBatch = 1000
+
+// Entry is one key of a Table with its value.
+type Entry[Key comparable, Value any] struct {
+	_     struct{} `cbor:",toarray"`
+	Key   Key
+	Value Value
+}
+
+// numberedEntry is the element of a Table's Batch.Data.
+type numberedEntry[Key comparable, Value any] struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Key    Key
+	Value  Value
+}
+
+// TableConfig configures a Table.
+type TableConfig[Key comparable, Value any] struct {
+	// Name is the StreamConfig.Name.
+	Name string
+	// Supersedes reports whether value replaces stored. It must order all values of a key the same on every node.
+	Supersedes func(value, stored Value) bool
+	// OnChange, if set, receives the entries that have been stored, from this process or another, and OnDrop the keys
+	// that a node has dropped because it is no index node. They run under the table's lock, and must not call it.
+	OnChange func([]Entry[Key, Value])
+	OnDrop   func([]Key)
+}
+
+// Table is a Stream in memory that keeps the latest value of each key. An index node has the values of all processes. Any other
+// node has those of its own, and those that it has yet to forward. Values are shared, and must not be modified.
+type Table[Key comparable, Value any] struct {
+	*Stream
+	config TableConfig[Key, Value]
+	origin Origin
+
+	mutex   sync.RWMutex // Taken before the Stream's.
+	values  map[Key]Value
+	changes ChangeLog[Key]
+	// released has the keys of this process that are dropped once they are synced.
+	released map[Key]struct{}
+}
+
+// NewTable adds the Stream of an empty Table to service.
+func NewTable[Key comparable, Value any](service *Service, config TableConfig[Key, Value]) *Table[Key, Value] {
+	t := &Table[Key, Value]{config: config, origin: NewOrigin(), values: map[Key]Value{}, released: map[Key]struct{}{}}
+	t.Stream = service.AddStream(StreamConfig{Name: config.Name, Store: (*tableStore[Key, Value])(t)})
+	return t
+}
+
+// PutEntries stores those of entries that supersede the stored values, as changes of this process, and sends them.
+func (t *Table[Key, Value]) PutEntries(entries ...Entry[Key, Value]) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var stored []Entry[Key, Value]
+	for _, entry := range entries {
+		if t.storeValue(t.origin, t.changes.GetCursor(t.origin), entry.Key, entry.Value) {
+			stored = append(stored, entry)
+		}
+	}
+	if t.reportChanges(stored); len(stored) > 0 {
+		t.Publish(t.origin, t.changes.GetCursor(t.origin))
+	}
+}
+
+func (t *Table[Key, Value]) storeValue(origin Origin, number uint64, key Key, value Value) (isStored bool) {
+	if stored, exists := t.values[key]; exists && !t.config.Supersedes(value, stored) {
+		return false
+	}
+	t.values[key] = value
+	t.changes.AddChange(origin, Change[Key]{Key: key, Number: number})
+	delete(t.released, key)
+	return true
+}
+
+func (t *Table[Key, Value]) reportChanges(entries []Entry[Key, Value]) {
+	if t.config.OnChange != nil && len(entries) > 0 {
+		t.config.OnChange(entries)
+	}
+}
+
+// ReleaseKeys says that this process will not update keys, as when it no longer owns a camera. Unless this node is an
+// index node, it drops them once all three have them.
+func (t *Table[Key, Value]) ReleaseKeys(keys ...Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range keys {
+		if origin, _, exists := t.changes.GetLatest(key); exists && origin == t.origin {
+			t.released[key] = struct{}{}
+		}
+	}
+}
+
+// DeleteKeys removes keys from this node only. Every node must do the same, as when a camera is deleted.
+func (t *Table[Key, Value]) DeleteKeys(keys ...Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deleteKeys(keys)
+}
+
+func (t *Table[Key, Value]) deleteKeys(keys []Key) {
+	for _, key := range keys {
+		delete(t.values, key)
+		delete(t.released, key)
+		t.changes.RemoveKey(key)
+	}
+}
+
+// GetValue returns this node's value of key.
+func (t *Table[Key, Value]) GetValue(key Key) (value Value, exists bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	value, exists = t.values[key]
+	return value, exists
+}
+
+// All yields this node's entries under the table's read lock.
+func (t *Table[Key, Value]) All() iter.Seq2[Key, Value] {
+	return func(yield func(Key, Value) bool) {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+		for key, value := range t.values {
+			if !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// tableStore is a Table as its Stream sees it.
+type tableStore[Key comparable, Value any] Table[Key, Value]
+
+func (s *tableStore[Key, Value]) ReadCursors(origins []Origin) (Cursors, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.changes.GetCursors(origins), nil
+}
+
+func (s *tableStore[Key, Value]) ReadBatch(origin Origin, start uint64) (Batch, error) {
+	s.mutex.RLock()
+	changes, end := s.changes.ListChanges(origin, start, entriesPerBatch)
+	entries := make([]numberedEntry[Key, Value], len(changes))
+	for position, change := range changes {
+		entries[position] = numberedEntry[Key, Value]{Number: change.Number, Key: change.Key, Value: s.values[change.Key]}
+	}
+	s.mutex.RUnlock()
+	data, err := cbor.Marshal(entries)
+	return Batch{Origin: origin, Start: start, End: end, Data: data}, err
+}
+
+func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
+	var entries []numberedEntry[Key, Value]
+	if err := rpc.Decoding.Unmarshal(batch.Data, &entries); err != nil {
+		return fmt.Errorf("decode a batch of table %s: %w", s.config.Name, err)
+	}
+	t := (*Table[Key, Value])(s)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if batch.Start > t.changes.GetCursor(batch.Origin) {
+		return nil
+	}
+	var stored []Entry[Key, Value]
+	for _, entry := range entries {
+		if entry.Number >= t.changes.GetCursor(batch.Origin) && t.storeValue(batch.Origin, entry.Number, entry.Key, entry.Value) {
+			stored = append(stored, Entry[Key, Value]{Key: entry.Key, Value: entry.Value})
+		}
+	}
+	t.changes.AdvanceCursor(batch.Origin, batch.End)
+	t.changes.RemoveEmptyOrigins(t.origin)
+	t.reportChanges(stored)
+	return nil
+}
+
+func (*tableStore[Key, Value]) Sync() error { return nil }
+
+func (s *tableStore[Key, Value]) DropSynced(synced Cursors) {
+	t := (*Table[Key, Value])(s)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var keys []Key
+	for origin, cursor := range synced {
+		if origin != t.origin && cursor >= t.changes.GetCursor(origin) {
+			keys = slices.Concat(keys, t.changes.RemoveOrigin(origin))
+		}
+	}
+	for key := range t.released {
+		if _, number, _ := t.changes.GetLatest(key); number < synced[t.origin] {
+			keys = append(keys, key)
+		}
+	}
+	if t.deleteKeys(keys); t.config.OnDrop != nil && len(keys) > 0 {
+		t.config.OnDrop(keys)
+	}
+}
