@@ -23,6 +23,7 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
@@ -53,6 +54,7 @@ type Config struct {
 	// Health returns what this node reports in its heartbeats.
 	Health    func() mesh.Health
 	Mesh      Mesh
+	Index     *index.Service
 	Fleet     *fleet.Registry
 	Audit     *audit.Log
 	Modems    *modemhistory.History

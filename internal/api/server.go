@@ -81,7 +81,9 @@ func New(config Config) (*Server, error) {
 	}
 	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
 	config.Registry.MustRegister(stateCollector{s})
-	s.configureHTTP(s.newMux(), tlsConfig)
+	mux := s.newMux()
+	s.acceptForwardedRequests(mux)
+	s.configureHTTP(mux, tlsConfig)
 	return s, nil
 }
 

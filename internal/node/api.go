@@ -35,6 +35,7 @@ func (n *node) buildAPI() error {
 		WaitUntilCopied:    n.cluster.WaitUntilCopied,
 		Health:             n.getHealth,
 		Mesh:               n.mesh,
+		Index:              n.index,
 		Fleet:              n.fleet,
 		Audit:              auditLog,
 		Modems:             n.buildModemHistory(),

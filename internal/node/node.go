@@ -25,6 +25,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
@@ -55,6 +56,7 @@ type node struct {
 	cluster   *cluster.Cluster
 	loop      *eventloop.Loop
 	mesh      *mesh.Mesh
+	index     *index.Service
 	store     *store.Store
 	hub       *fanout.Hub
 	ownership *ownership.Service
@@ -103,7 +105,7 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 		return err
 	}
 	builders := []func() error{
-		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildDirectory, n.buildShortage,
+		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildDirectory, n.buildShortage,
 		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
