@@ -1,9 +1,9 @@
 package bond
 
 import (
-	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
@@ -21,6 +21,22 @@ const (
 	maxFailedReads = 256
 )
 
+// backfillScope selects the frames of the backlog that a path may send.
+type backfillScope uint8
+
+const (
+	scopeEvents backfillScope = iota
+	// scopeUndeferred adds the requested and the due frames, and those that are in memory.
+	scopeUndeferred
+	scopeAll
+)
+
+var (
+	eventSequences = [...]media.SequenceRange{media.SeriesEvent.Sequences()}
+	// footageSequences has the other backfilled series, by priority.
+	footageSequences = [...]media.SequenceRange{media.SeriesAudio.Sequences(), media.SeriesMain.Sequences()}
+)
+
 // backfillQueue tracks every frame without a durable ack, and sends those that are not live.
 //
 // Invariant: a frame leaves unacknowledged only by a durable ack, a refusal or an UnsendableError, and requeueOverdue
@@ -30,6 +46,9 @@ type backfillQueue struct {
 	unacknowledged media.SequenceSet
 	// backlog are the frames to read from the spool.
 	backlog media.SequenceSet
+	// requested precede the rest of the backlog, in their order. Neither they nor due are deferred. Both may have any other sequences too.
+	requested []media.SequenceRange
+	due       media.SequenceSet
 	// frames are in memory and lack a transport ack.
 	frames []*outgoingFrame
 	// awaited are the frames that were already waiting for a durable ack at the last timeout check.
@@ -125,12 +144,12 @@ func (q *backfillQueue) applyOutcome(entry codec.Outcome) {
 	}
 }
 
-// findPending returns a frame of allowedSeries with bytes that p may send, reading one from the spool if necessary.
-func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, allowedSeries []media.Series) *outgoingFrame {
+// findPending returns a frame of scope with bytes that p may send, reading one from the spool if necessary.
+func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, scope backfillScope) *outgoingFrame {
 	lacksCredit := credit == 0
 	for _, frame := range q.frames {
 		switch {
-		case frame.pending.IsEmpty(), !slices.Contains(allowedSeries, frame.Sequence.Series()):
+		case frame.pending.IsEmpty(), scope == scopeEvents && frame.Sequence.Series() != media.SeriesEvent:
 		case !frame.fitsCredit(credit):
 			lacksCredit = true
 		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
@@ -140,7 +159,7 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, allo
 	if lacksCredit || len(q.frames) >= maxBackfillFrames {
 		return nil
 	}
-	frame := q.loadFrame(allowedSeries)
+	frame := q.loadFrame(scope)
 	if frame == nil || !frame.fitsCredit(credit) {
 		return nil
 	}
@@ -148,28 +167,51 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, allo
 	return frame
 }
 
-// loadFrame moves a frame of the backlog into memory, from the first of allowedSeries that has one ready.
-func (q *backfillQueue) loadFrame(allowedSeries []media.Series) *outgoingFrame {
-	for _, series := range allowedSeries {
-		if frame := q.loadLowestFrame(series); frame != nil {
+// loadFrame moves the ready frame of scope with the highest priority from the backlog into memory. Only an event overtakes a
+// requested frame that is being read.
+func (q *backfillQueue) loadFrame(scope backfillScope) *outgoingFrame {
+	if frame, _ := q.loadLowestFrame(eventSequences[0]); frame != nil || scope == scopeEvents {
+		return frame
+	}
+	for _, sequences := range q.requested {
+		if frame, isPending := q.loadLowestFrame(sequences); frame != nil {
+			frame.isRequested = true
+			return frame
+		} else if isPending {
+			return nil
+		}
+	}
+	candidates := footageSequences[:]
+	if scope == scopeUndeferred {
+		candidates = q.due
+	}
+	for _, sequences := range candidates {
+		// Two pending reads of one series would evict each other's segments.
+		if frame, isPending := q.loadLowestFrame(sequences); frame != nil || isPending && scope == scopeUndeferred {
 			return frame
 		}
 	}
 	return nil
 }
 
-func (q *backfillQueue) loadLowestFrame(series media.Series) *outgoingFrame {
+// findLowestSequence returns the lowest sequence of set that is in sequences, or else the end of sequences.
+func findLowestSequence(set media.SequenceSet, sequences media.SequenceRange) (lowest media.Sequence, isFound bool) {
+	lowest = sequences.End
+	if index := sort.Search(len(set), func(i int) bool { return set[i].End > sequences.Start }); index < len(set) {
+		lowest = min(max(set[index].Start, sequences.Start), sequences.End)
+	}
+	return lowest, lowest < sequences.End
+}
+
+func (q *backfillQueue) loadLowestFrame(sequences media.SequenceRange) (frame *outgoingFrame, isPending bool) {
 	for range maxFailedReads {
-		index, isFound := slices.BinarySearchFunc(q.backlog, series, func(sequences media.SequenceRange, target media.Series) int {
-			return cmp.Compare(sequences.Start.Series(), target)
-		})
+		sequence, isFound := findLowestSequence(q.backlog, sequences)
 		if !isFound {
-			return nil
+			return nil, false
 		}
-		sequence := q.backlog[index].Start
 		source, err := q.readFrame(sequence)
 		if errors.Is(err, ErrFramePending) {
-			return nil
+			return nil, true
 		}
 		q.backlog.Remove(sequence.ToRange())
 		if unsendable, ok := errors.AsType[UnsendableError](err); ok {
@@ -180,10 +222,10 @@ func (q *backfillQueue) loadLowestFrame(series media.Series) *outgoingFrame {
 		if err == nil {
 			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill)
 			q.frames = append(q.frames, frame)
-			return frame
+			return frame, false
 		}
 	}
-	return nil
+	return nil, false
 }
 
 func (q *backfillQueue) isEmpty() bool { return len(q.backlog) == 0 && len(q.frames) == 0 }

@@ -1,7 +1,6 @@
 package bond
 
 import (
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -18,19 +17,22 @@ const (
 // updateBackfillWindow lifts the window from maxWindowedAge until no main frame is left in the backlog. A rate
 // in between would delay the low rate almost as much in a collapse, and for longer.
 func (s *Sender) updateBackfillWindow() {
-	backlog, stream := s.backfill.backlog, &s.live[media.SeriesMain].stream
-	index := slices.IndexFunc(backlog, func(sequences media.SequenceRange) bool { return sequences.Start.Series() == media.SeriesMain })
-	if index < 0 {
+	stream, scope := &s.live[media.SeriesMain].stream, media.SeriesMain.Sequences()
+	if s.deferral.defersBackfill() {
+		scope.Start, _ = findLowestSequence(s.backfill.due, scope)
+	}
+	oldest, isFound := findLowestSequence(s.backfill.backlog, scope)
+	if !isFound {
 		s.isBackfillOverdue = false
 		return
 	}
 	// A frame of an earlier incarnation is always overdue.
-	newerFrames := media.SequenceRange{Start: backlog[index].Start, End: stream.lastSequence}
+	newerFrames := media.SequenceRange{Start: oldest, End: stream.lastSequence}
 	s.isBackfillOverdue = s.isBackfillOverdue || float64(newerFrames.Len())*float64(stream.frameInterval) > float64(maxWindowedAge)
 }
 
 func (s *Sender) isBackfillWindowFull(p *path) bool {
-	if !s.hasStandby || s.isBackfillOverdue || p.modem.config.IsUnmetered || s.backfill.isEmpty() {
+	if !s.hasStandby || s.isBackfillOverdue || s.deferral.hasRequestedBacklog || p.modem.config.IsUnmetered || s.backfill.isEmpty() {
 		return false
 	}
 	var total int32

@@ -25,7 +25,7 @@ type bitrateController struct {
 
 // BitrateTarget returns the video rate that the paths can carry live, in bits per second, as of the
 // last Submit. The encoder clamps it to its own range. Zero means no limit: the sender has never
-// had a usable path, or has had none for 30 s.
+// had a usable path, has had none for 30 s, or defers its video.
 func (s *Sender) BitrateTarget() int { return s.bitrate.target }
 
 // sumGoodput returns the frame bytes per second of the paths that can deliver a frame on time.
@@ -43,6 +43,10 @@ func (s *Sender) sumGoodput() float64 {
 // it recovers in one step and cannot stay at the encoder's minimum.
 func (s *Sender) updateBitrateTarget(now media.Instant) {
 	controller := &s.bitrate
+	if s.deferral.defersLive() { // The links carry no video, so they do not limit the recording.
+		*controller = bitrateController{updatedAt: now}
+		return
+	}
 	goodput := s.sumGoodput()
 	if goodput == 0 || !s.hasSession {
 		// Small frames let live video resume soonest, but a long outage should not degrade the recording.

@@ -19,6 +19,11 @@ func (s *Sender) maxAckDelay() time.Duration {
 
 func (s *Sender) buildHeader(p *path) codec.UplinkHeader {
 	header := codec.UplinkHeader{OutcomeCount: s.appliedOutcomeCount}
+	if p.isDormant || s.deferral.isIdle {
+		// The ack keeps the NAT mapping of this path, and no further packet would share it.
+		header.AckPaths = 1 << p.id
+		return header
+	}
 	if !p.isStalled {
 		header.AckDelay = s.maxAckDelay()
 	}
@@ -41,14 +46,16 @@ func (p *path) finishPacket(now media.Instant, record *sentPacket, payload []byt
 }
 
 func (s *Sender) buildProbe(now media.Instant, p *path, buffer []byte) wire.Packet {
-	p.lastProbeAt = now
+	p.lastProbeAt, p.needsProbe = now, false
 	return p.finishPacket(now, &sentPacket{Packet: estimate.Packet{IsProbe: true}}, s.buildHeader(p).Append(buffer[:0]))
 }
 
 func (s *Sender) buildMessagePacket(now media.Instant, p *path, buffer []byte) wire.Packet {
 	header := s.buildHeader(p)
 	header.HasMessage = true
-	return p.finishPacket(now, &sentPacket{}, s.AppendOutgoing(header.Append(buffer[:0])))
+	// The messages of an idle sender track the base delay in place of probes.
+	record := sentPacket{Packet: estimate.Packet{IsProbe: s.deferral.isIdle}}
+	return p.finishPacket(now, &record, s.AppendOutgoing(header.Append(buffer[:0])))
 }
 
 func (s *Sender) buildPaddingPacket(now media.Instant, p *path, buffer []byte, size int) wire.Packet {

@@ -41,12 +41,13 @@ type fallbackController struct {
 	flapPenalty movingAverage
 }
 
-// updateHolds decides which of the two videos are sent live.
+// updateHolds decides which series are sent live, and on which paths.
 func (s *Sender) updateHolds(now media.Instant) {
-	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
+	s.updateDeferral(now)
+	low := &s.live[media.SeriesLow]
 	f, demand, goodput := &s.fallback, s.feedback.Demand, s.sumGoodput()
 	isOnline := s.hasSession && goodput > 0
-	if isOnline {
+	if isOnline && !s.deferral.isIdle {
 		s.reportedCapacity.update(now, goodput, reportedCapacityWindow)
 	}
 	hasLow := low.stream.isFlowing(now) && low.isDecodable
@@ -69,12 +70,7 @@ func (s *Sender) updateHolds(now media.Instant) {
 		low.holdFrom(now)
 	}
 	s.updateLimiter(now)
-	// Once the source has stopped, no keyframe would move held frames to backfill.
-	if main.stream.isFlowing(now) && (s.limiter.holdsMain || f.isActive && !demand.Has(media.DemandMainOnly)) {
-		main.holdFrom(estimate.DistantPast)
-	} else {
-		main.release()
-	}
+	s.updateRecordedHolds(now)
 }
 
 // updateFallback judges by the time to send the main video's backlog, not by its age: the low-rate video

@@ -23,6 +23,7 @@ const (
 	classNone trafficClass = iota
 	classBackfill
 	classLive
+	classRequested
 	classWatched
 	classCount
 )
@@ -76,6 +77,8 @@ func (p *path) addServedBytes(packet *sentPacket) {
 	class := classBackfill
 	if packet.isLive {
 		class = p.demand.class
+	} else if packet.isRequested {
+		class = classRequested
 	}
 	p.servedBytes[class] = max(p.servedBytes[class], p.modem.servedBytes[class]-maxFairnessCredit) + int64(packet.Size)
 	p.modem.servedBytes[class] = max(p.modem.servedBytes[class], p.servedBytes[class])

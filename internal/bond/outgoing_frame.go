@@ -34,6 +34,8 @@ type outgoingFrame struct {
 	// isDecodable is false for a live frame whose GOP has a gap before it.
 	isDecodable bool
 	wasSent     bool
+	// isRequested says that the frame was loaded for Sender.SetRequestedFrames.
+	isRequested bool
 	// sentEnd is the offset below which every byte has been sent.
 	sentEnd int32
 	// pending are the bytes to send, for the first time or again.

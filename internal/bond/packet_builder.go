@@ -17,6 +17,7 @@ func (s *Sender) buildDataPacket(
 ) wire.Packet {
 	header := s.buildHeader(p)
 	record := sentPacket{isLive: frame.state == frameLive && frame.CapturedAt < s.live[frame.Sequence.Series()].heldFrom}
+	record.isRequested = frame.isRequested
 	header.IsSymbol = record.isLive && s.needsParity(now, p)
 	if buffer = header.Append(buffer[:0]); header.IsSymbol {
 		buffer = s.parity.appendDataHeader(buffer)
@@ -29,6 +30,9 @@ func (s *Sender) buildDataPacket(
 		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
 		if frame.state == frameBackfill {
 			s.chargeBackfill(now, p, bytes.Size())
+		}
+		if frame.isRequested {
+			s.requestMeter.addBytes(now, bytes.Size())
 		}
 		record.isResend = record.isResend || bytes.Start < frame.sentEnd
 		frame.sentEnd = max(frame.sentEnd, bytes.End)

@@ -34,6 +34,7 @@ type sentPacket struct {
 	port             PortIndex
 	fragmentCount    uint8
 	isLive, isResend bool
+	isRequested      bool
 	// isPortProbe marks a probe that tests its source port, in a stall or a trial.
 	isPortProbe bool
 	// isRedundant says that another packet or the send queue is responsible for the fragments.
@@ -116,6 +117,11 @@ type path struct {
 	// hasMissedHandshake says that the latest stall began with the session, on a path that worked before.
 	hasMissedHandshake bool
 
+	// isDormant says that the path is not in Sender.paths. needsProbe is set when it returns there.
+	isDormant, needsProbe bool
+	// needsAck says that the path has had no ack since an idle sender's primary path stalled.
+	needsAck bool
+
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
 	// pendingPaddingCount is the rest of a capacity probe.
 	pendingPaddingCount int
@@ -150,7 +156,7 @@ func (p *path) startSession(now media.Instant) {
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
 	p.isStalled, p.isDown = !p.hasRecentHandshake(now), false
-	p.hasMissedHandshake = p.isStalled && p.wasAcked
+	p.hasMissedHandshake, p.needsAck = p.isStalled && p.wasAcked, false
 	if p.isSearching = p.hasMissedHandshake; !p.isSearching {
 		p.portSearch = portSearch{port: p.port}
 	}
@@ -239,7 +245,7 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	p.sent.Push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
 	p.addServedBytes(packet)
-	if packet.fragmentCount > 0 && !packet.isLive {
+	if packet.fragmentCount > 0 && !packet.isLive && !packet.isRequested {
 		p.backfillPacer.addPacket(now, p.TrainRate.PredictDuration(int(packet.Size)))
 	}
 	p.lastPacketAt, p.hasLivePackets = now, p.hasLivePackets || packet.isLive

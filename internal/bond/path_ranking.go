@@ -30,16 +30,19 @@ func (s *Sender) isIneligibleForLive(p *path) bool {
 }
 
 func (s *Sender) isIneligibleForBackfill(now media.Instant, p *path) bool {
-	return !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
+	return !p.modem.config.IsUnmetered && now < s.meteredBackfillAt && !s.deferral.hasRequestedBacklog || s.getCost(p) > s.findBulkCostLimit() ||
 		p.HasCrossTraffic && !s.isBacklogUrgent && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
 }
 
-// updateCostPenalties leaves to the metered paths only what the unmetered ones cannot carry: live data that would
+// updateCostPenalties leaves to the more expensive paths only what the cheapest ones cannot carry: live data that would
 // wait longer than Tuning.MeteredPenalty, and a backlog that would not shrink at half the live rate.
 func (s *Sender) updateCostPenalties(now media.Instant) {
-	unmeteredGoodput, liveRate := 0.0, 0.0
+	unmeteredGoodput, liveRate, lowestCost := 0.0, 0.0, costExhausted
 	for _, p := range s.paths {
-		if p.modem.config.IsUnmetered && !p.isStalled && !s.isTooLossy(p) {
+		if p.isStalled || s.isTooLossy(p) {
+			continue
+		}
+		if lowestCost = min(lowestCost, s.getCost(p)); p.modem.config.IsUnmetered {
 			unmeteredGoodput += p.modemGoodput
 			liveRate = p.modem.sumLiveDemand(now)
 		}
@@ -48,7 +51,7 @@ func (s *Sender) updateCostPenalties(now media.Instant) {
 		s.meteredBackfillAt = now.Add(meteredBackfillDelay)
 	}
 	for _, p := range s.paths {
-		if p.costPenalty = 0; unmeteredGoodput > 0 && !p.modem.config.IsUnmetered {
+		if p.costPenalty = 0; s.getCost(p) > lowestCost {
 			p.costPenalty = s.tuning.MeteredPenalty
 		}
 	}

@@ -9,9 +9,11 @@ import (
 
 // pathSet is the part of a Sender that describes its modems.
 type pathSet struct {
-	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
-	paths     []*path
-	pathsByID [wire.MaxPaths]*path
+	// paths are those of presentPaths that are not dormant. pathsByID also keeps removed ones, with their packet numbers.
+	paths, presentPaths []*path
+	pathsByID           [wire.MaxPaths]*path
+	// primary carries the messages of an idle sender, or is nil.
+	primary *path
 	// meteredBackfillAt is when metered paths may carry backfill again.
 	meteredBackfillAt media.Instant
 }
@@ -19,7 +21,7 @@ type pathSet struct {
 // AddPath starts using modem. id must be less than wire.MaxPaths.
 func (s *Sender) AddPath(now media.Instant, id wire.PathID, modem *Modem) {
 	previous := s.pathsByID[id]
-	if slices.Contains(s.paths, previous) {
+	if slices.Contains(s.presentPaths, previous) {
 		return
 	}
 	added := newPath(now, id, modem, &s.tuning)
@@ -29,15 +31,19 @@ func (s *Sender) AddPath(now media.Instant, id wire.PathID, modem *Modem) {
 		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
 		added.port = previous.port
 	}
-	s.pathsByID[id], s.paths = added, append(s.paths, added)
+	s.pathsByID[id], s.presentPaths = added, append(s.presentPaths, added)
+	s.listActivePaths()
 }
 
 // RemovePath stops using a modem, and sends what it had in flight on the others.
 func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
-	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
-		removed := s.paths[index]
+	if index := slices.Index(s.presentPaths, s.pathsByID[id]); index >= 0 {
+		removed := s.presentPaths[index]
 		removed.reinjectPackets()
 		removed.modem.paths = slices.DeleteFunc(removed.modem.paths, func(p *path) bool { return p == removed })
-		s.paths = slices.Delete(s.paths, index, index+1)
+		s.presentPaths = slices.Delete(s.presentPaths, index, index+1)
+		if s.listActivePaths(); s.primary == removed {
+			s.primary = nil
+		}
 	}
 }

@@ -35,10 +35,13 @@ func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 
 // isProbeDue places probes after a pause in sending, where they are likely to find the queue empty.
 func (s *Sender) isProbeDue(now media.Instant, p *path) bool {
-	if p.burstProbeCount > 0 {
+	if p.burstProbeCount > 0 || p.needsProbe {
 		return true
 	}
 	dueAt := max(p.lastProbeAt.Add(p.selectProbeInterval(now)), p.lastPacketAt.Add(estimate.MinIdleGap*3/2))
+	if s.deferral.isIdle {
+		dueAt = p.lastPacketAt.Add(p.selectIdleProbeInterval(now))
+	}
 	s.lowerDeadline(dueAt.Add(probeTimerSlack))
 	return now >= dueAt
 }

@@ -35,10 +35,10 @@ type rateLimiter struct {
 }
 
 // SetSpoolUsage makes the backlog urgent from a tenth of the spool, or with less than minSpoolHeadroom free, which
-// leaves the rest for an outage. Call it about once a second, with the totals of all spools that share the space.
+// leaves the rest for an outage. A deferred backlog is never urgent. Call it about once a second, with the totals of all spools that share the space.
 func (s *Sender) SetSpoolUsage(now media.Instant, backlogBytes, freeBytes int64) {
-	s.isBacklogUrgent = backlogBytes >= freeBytes/(urgentBacklogDivisor-1) ||
-		float64(freeBytes) <= s.estimateCaptureRate(now)*minSpoolHeadroom.Seconds()
+	s.isBacklogUrgent = !s.deferral.defersBackfill() && (backlogBytes >= freeBytes/(urgentBacklogDivisor-1) ||
+		float64(freeBytes) <= s.estimateCaptureRate(now)*minSpoolHeadroom.Seconds())
 }
 
 // SetRateLimit replaces the sender's limit. Below the rate of its main video, an unwatched camera spools that and uploads slowly.
@@ -74,13 +74,8 @@ func (s *Sender) updateLimiter(now media.Instant) {
 	// A fleet whose limits end together must not send all of its held GOPs at once.
 	awaitsKeyframe := l.holdsMain && len(frames) > 0 && !frames[len(frames)-1].IsKeyframe()
 	l.holdsMain = !s.feedback.Demand.Has(media.DemandWatched) && (isLimited && l.rate < mainRate || awaitsKeyframe)
-	if l.holdsMain && len(frames) > 0 && !main.stream.isFlowing(now) {
-		// No keyframe will move them to backfill, and as live frames they would bypass the limit.
-		main.removeFrames(0, len(frames), s.backfill.adoptFrame)
-		main.isDecodable = false
-	}
 	backfillRate := l.rate
-	if !l.holdsMain && !s.fallback.isActive {
+	if !l.holdsMain && !s.fallback.isActive && !s.deferral.holdsLive {
 		backfillRate = max(l.rate-mainRate, MinRateLimit)
 	}
 	if l.nextTrainAt > now {
@@ -102,9 +97,12 @@ func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 	}
 	if s.isPathLimited(now, p) && s.limiter.remainingTrainBytes <= 0 && now < dueAt {
 		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
-		return s.backfill.findPending(now, p, s.feedback.BackfillCredit, []media.Series{media.SeriesEvent})
+		return s.backfill.findPending(now, p, s.feedback.BackfillCredit, scopeEvents)
 	}
-	return s.backfill.findPending(now, p, s.feedback.BackfillCredit, media.SeriesByPriority[:])
+	if s.deferral.defersBackfill() && !p.modem.config.IsUnmetered {
+		return s.backfill.findPending(now, p, s.feedback.BackfillCredit, scopeUndeferred)
+	}
+	return s.backfill.findPending(now, p, s.feedback.BackfillCredit, scopeAll)
 }
 
 // chargeBackfill postpones the next train by the time that size bytes take at the limit.

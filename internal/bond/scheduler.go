@@ -13,6 +13,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	if !s.hasSession {
 		return wire.Packet{}, false
 	}
+	if s.deferral.rules != (UploadRules{}) {
+		s.updateDeferral(now) // A stall changes the paths that the rules allow.
+	}
 	s.checkAckTimeout(now)
 	for _, p := range s.paths {
 		p.claim.class = classNone
@@ -45,7 +48,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildPaddingPacket(now, p, buffer, size), true
 		}
 	}
-	return wire.Packet{}, false
+	return s.buildKeepalive(now, buffer)
 }
 
 // scheduleLive picks the path with the earliest predicted arrival among those with room in their
@@ -94,18 +97,24 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 }
 
 // scheduleBackground fills paths that live data leaves idle, up to a queue that barely delays the
-// next live frame.
+// next live frame. Requested frames yield only to watched live data.
 func (s *Sender) scheduleBackground(now media.Instant) (*path, *outgoingFrame) {
-	if s.backfill.isEmpty() && s.findStandbyFrame() == nil {
+	if s.deferral.isIdle || s.backfill.isEmpty() && s.findStandbyFrame() == nil {
 		return nil, nil
+	}
+	class, queueTarget := classBackfill, s.tuning.BackfillQueueTarget
+	if s.deferral.hasRequestedBacklog {
+		if class = classRequested; !s.deferral.isAwake {
+			queueTarget = s.tuning.QueueTarget
+		}
 	}
 	for _, p := range s.paths {
 		if p.isStalled || s.isIneligibleForBackfill(now, p) {
 			continue
 		}
 		sendTime := p.backfillPacer.findSendTime()
-		if sendTime <= now {
-			sendTime = p.claimSendTime(now, classBackfill, s.tuning.BackfillQueueTarget)
+		if sendTime <= now || class == classRequested {
+			sendTime = p.claimSendTime(now, class, queueTarget)
 		}
 		if sendTime > now {
 			s.lowerDeadline(sendTime)

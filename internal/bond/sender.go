@@ -49,8 +49,10 @@ type Sender struct {
 	live             liveQueues
 	fallback         fallbackController
 	limiter          rateLimiter
+	deferral         deferralState
 	reportedCapacity movingAverage
 	backfill         backfillQueue
+	requestMeter     rateMeter
 	bitrate          bitrateController
 	parity           parityEncoder
 	// hasStandby says that held low-rate frames are sent in idle capacity.
@@ -76,7 +78,7 @@ func NewSender(config SenderConfig) *Sender {
 	if config.Tuning != nil {
 		s.tuning = *config.Tuning
 	}
-	s.limiter.expiresAt = estimate.DistantPast
+	s.limiter.expiresAt, s.deferral.wakeUntil = estimate.DistantPast, estimate.DistantPast
 	s.fallback.tuning = s.tuning.FallbackTuning
 	for series := range s.live {
 		s.live[series] = liveQueue{series: media.Series(series), heldFrom: media.Never}
@@ -96,6 +98,7 @@ func (s *Sender) Submit(now media.Instant, frame LiveFrame) {
 	live := &s.live[series]
 	live.stream.observeFrame(&frame)
 	live.push(frame)
+	s.markWatchedFrames(now, live, live.frames.Items()[live.frames.Len()-1:])
 	s.applyDeadlinePolicy(now)
 	live.trimRecent(now, s.backfill.unacknowledged)
 	s.updateBitrateTarget(now)

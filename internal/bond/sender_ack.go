@@ -37,8 +37,11 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 		s.applyArrivalBlock(&input, header.SentAt)
 	}
 	wasOffline := s.findFastestPath() == nil
-	for _, p := range s.paths {
-		s.updatePath(now, p)
+	s.updateDeferral(now)
+	for _, p := range s.presentPaths {
+		if !p.isDormant || p.hasProgress {
+			s.updatePath(now, p)
+		}
 	}
 	s.divideGoodput(now)
 	s.updateCostPenalties(now)
@@ -142,7 +145,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		if p.isDown {
 			p.upSince = now
 		}
-		p.hasProgress, p.wasAcked, p.isDown = false, true, false
+		p.hasProgress, p.wasAcked, p.isDown, p.needsAck = false, true, false, false
 		if p.isStallSpurious {
 			p.raiseLateAllowance(now)
 		}

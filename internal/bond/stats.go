@@ -15,6 +15,8 @@ const (
 	PathActive PathState = "active"
 	// PathStalled is the state of a path with overdue packets. It carries only probes.
 	PathStalled PathState = "stalled"
+	// PathStandby is the state of a path that works and, to save its bytes, carries only keepalive probes.
+	PathStandby PathState = "standby"
 	// PathDown is the state of a path that has stayed silent, or that has no session.
 	PathDown PathState = "down"
 )
@@ -34,12 +36,14 @@ type PathStats struct {
 
 // AppendPathStats appends the figures of every path to stats.
 func (s *Sender) AppendPathStats(stats []PathStats) []PathStats {
-	for _, p := range s.paths {
+	for _, p := range s.presentPaths {
 		entry := PathStats{Path: p.id, State: PathDown, Loss: p.lossRatio, SentBytes: p.meter.totalBytes}
 		if s.hasSession && !p.isDown {
 			entry.State, entry.SendRate, entry.Capacity, entry.RTT = PathActive, int(8*p.meter.rate), int(8*p.capacity()), p.delay
 			if p.isStalled {
 				entry.State = PathStalled
+			} else if p.isDormant {
+				entry.State, entry.SendRate = PathStandby, 0
 			}
 		}
 		stats = append(stats, entry)

@@ -24,6 +24,10 @@ type UplinkStats struct {
 	IsLowRate bool
 	// IsBacklogUrgent says that the sender takes the UrgentKbps of a limit.
 	IsBacklogUrgent bool
+	// IsDeferred says that the UploadRules keep new video from being sent live.
+	IsDeferred bool
+	// RequestRate is the rate at which requested frames are sent.
+	RequestRate int
 }
 
 // UplinkStats returns the sender's current figures.
@@ -34,6 +38,10 @@ func (s *Sender) UplinkStats(now media.Instant) UplinkStats {
 		IsLowRate:       s.fallback.isActive,
 		LowRate:         int(8 * s.live[media.SeriesLow].stream.estimateRate(now)),
 		IsBacklogUrgent: s.isBacklogUrgent,
+		IsDeferred:      s.deferral.defersLive(),
+	}
+	if now.Sub(s.requestMeter.periodStart) < 2*time.Second {
+		stats.RequestRate = int(8 * s.requestMeter.rate)
 	}
 	if s.isRateLimited(now) && !s.feedback.Demand.Has(media.DemandWatched) {
 		stats.RateLimit = s.limiter.rate

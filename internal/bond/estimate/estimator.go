@@ -114,7 +114,7 @@ func (e *Estimator) ObserveArrival(packet *Packet, arrivedAt time.Duration, isCo
 	case !isConsecutive:
 	case !packet.IsProbe:
 		e.sampleServiceTime(packet, departure, between)
-	case size == codec.ProbeSize && e.wasLinkIdle(arrivedAt-e.lastArrival, between):
+	case size == int(packet.Size) && e.wasLinkIdle(arrivedAt-e.lastArrival, between):
 		e.observeIdleProbe(origin)
 	}
 	e.lastArrival, e.LastSentAt = arrivedAt, packet.SentAt

@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"math/bits"
 	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
@@ -57,6 +58,11 @@ func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header c
 // selectAckPath rotates over the paths that the sender prefers and that are known to be up, so that
 // a loss burst on one path does not take consecutive acks.
 func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
+	if r.wakePaths != 0 {
+		path := wire.PathID(bits.TrailingZeros8(uint8(r.wakePaths)))
+		r.wakePaths &^= 1 << path
+		return path
+	}
 	bestPath, bestRank := r.lastAckPath, -1
 	for step := range wire.PathID(wire.MaxPaths) {
 		path := (r.lastAckPath + 1 + step) % wire.MaxPaths
@@ -71,7 +77,8 @@ func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
 		if r.ackPaths.Contains(path) && now.Sub(log.lastPacketAt) < ackPathTimeout {
 			rank += 2
 		}
-		if rank > bestRank {
+		// The paths of an idle sender are all silent for long, and the one that carries its heartbeats is the likeliest to work.
+		if rank > bestRank || bestRank == 0 && log.lastPacketAt > r.paths[bestPath].lastPacketAt {
 			bestPath, bestRank = path, rank
 		}
 	}
@@ -80,7 +87,9 @@ func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
 }
 
 func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
-	r.ackDeadline, r.lastAckAt, r.activePaths = media.Never, now, 0
+	if r.ackDeadline, r.lastAckAt, r.activePaths = media.Never, now, 0; r.wakePaths != 0 {
+		r.ackDeadline = now
+	}
 	outcomes := r.outcomes.fillWindow()
 	header := codec.AckHeader{
 		Demand:            r.demand,

@@ -40,7 +40,9 @@ type Receiver struct {
 	lastAckPath wire.PathID
 	// AckPaths is the sender's latest preference, and activePaths had a packet since the last ack.
 	ackPaths, activePaths codec.PathMask
-	hasPath, isClosed     bool
+	// wakePaths each get one of the next acks.
+	wakePaths         codec.PathMask
+	hasPath, isClosed bool
 }
 
 // New starts a session. now must not be later than the sending of the session's Welcome:
@@ -177,6 +179,21 @@ func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange,
 
 // RequestAck makes an ack due at once.
 func (r *Receiver) RequestAck() { r.scheduleAck(r.lastAckAt) }
+
+// RequestAckOnAllPaths makes an ack due at once on each path, for a sender that has no traffic to show which of them work.
+func (r *Receiver) RequestAckOnAllPaths() {
+	for path, log := range r.paths {
+		if log != nil {
+			r.wakePaths |= 1 << path
+			r.ackDeadline = r.start
+		}
+	}
+}
+
+// HasScheduledPacket reports whether an ack or a message waits to be sent.
+func (r *Receiver) HasScheduledPacket() bool {
+	return r.ackDeadline != media.Never || len(r.Outgoing) > 0
+}
 
 // SetDemand passes the viewers' demand on to the sender. A watched camera also gets memory first and faster acks.
 func (r *Receiver) SetDemand(demand media.Demand) {
