@@ -36,16 +36,17 @@ func (n *node) appendFrame(frame media.Frame, epoch media.Epoch) error {
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
 		Config: shard.Config{
-			ShardCount:    n.budget.chooseShardCount(),
-			Limits:        shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
-			ClusterKey:    n.getClusterKey(),
-			Demand:        n.hub.Demand,
-			Health:        n.getHealth,
-			LacksQuorum:   n.lacksQuorum,
-			Addresses:     n.getIngestAddresses,
-			ListAddresses: func(camera media.CameraID) []string { return n.ownership.ListAddresses(camera) },
-			OwnAddress:    n.cluster.Self().IngestAddress,
-			Logger:        n.logger,
+			ShardCount:      n.budget.chooseShardCount(),
+			Limits:          shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
+			ClusterKey:      n.getClusterKey(),
+			Demand:          n.hub.Demand,
+			Health:          n.getHealth,
+			LacksQuorum:     n.lacksQuorum,
+			Addresses:       n.getIngestAddresses,
+			ListAddresses:   func(camera media.CameraID) []string { return n.ownership.ListAddresses(camera) },
+			UploadDirective: n.getUploadDirective,
+			OwnAddress:      n.cluster.Self().IngestAddress,
+			Logger:          n.logger,
 		},
 		Outputs: shard.Outputs{
 			AppendFrame:  n.appendFrame,

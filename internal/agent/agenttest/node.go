@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 const memoryLimitBytes = 64 << 20
@@ -31,17 +32,18 @@ func newNode(o *Owner, member mesh.Member) *node {
 		}
 	}
 	n.group = shard.NewGroup(shard.Config{
-		ShardCount:  1,
-		Limits:      shard.Limits{Reorder: memoryLimitBytes, Inbox: memoryLimitBytes, Replication: memoryLimitBytes},
-		ClusterKey:  o.clusterKey,
-		Random:      rand.Reader,
-		Network:     n,
-		Demand:      func(media.CameraID) media.Demand { return o.Demand },
-		Health:      func() mesh.Health { return mesh.Health{} },
-		LacksQuorum: func() bool { return o.LacksQuorum },
-		Addresses:   func() []string { return o.Addresses },
-		OwnAddress:  o.OwnerAddress,
-		Logger:      slog.New(slog.DiscardHandler),
+		ShardCount:      1,
+		Limits:          shard.Limits{Reorder: memoryLimitBytes, Inbox: memoryLimitBytes, Replication: memoryLimitBytes},
+		ClusterKey:      o.clusterKey,
+		Random:          rand.Reader,
+		Network:         n,
+		Demand:          func(media.CameraID) media.Demand { return o.Demand },
+		Health:          func() mesh.Health { return mesh.Health{} },
+		LacksQuorum:     func() bool { return o.LacksQuorum },
+		ListAddresses:   func(media.CameraID) []string { return o.Addresses },
+		UploadDirective: func(media.CameraID) wire.UploadDirective { return o.Directive },
+		OwnAddress:      o.OwnerAddress,
+		Logger:          slog.New(slog.DiscardHandler),
 	})
 	n.Shard = n.group.Shards()[0]
 	return n

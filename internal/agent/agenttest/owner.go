@@ -39,6 +39,8 @@ type Owner struct {
 	LacksQuorum bool
 	// Demand is what the viewers need.
 	Demand media.Demand
+	// Directive is what the agent is told on uploads.
+	Directive wire.UploadDirective
 	// OnFrame receives every frame that the owner stores.
 	OnFrame func(now media.Instant, delivery media.Delivery)
 	// Status is the latest that the owner has had.
@@ -68,6 +70,17 @@ func (o *Owner) EditRecord(edit func(*record.Record)) {
 	for _, n := range o.nodes {
 		n.group.ApplyUpdate(coordinator.Update{Camera: o.Key.Camera, Record: o.record})
 	}
+}
+
+// ReviewCamera reports a change of Demand or Directive.
+func (o *Owner) ReviewCamera() {
+	o.ensureNodes()
+	o.nodes[0].group.ReviewCameras([]media.CameraID{o.Key.Camera})
+}
+
+// IsUploaded reports whether the owner knows a request of Directive to be complete.
+func (o *Owner) IsUploaded(requestID uint32) bool {
+	return o.nodes[0].group.IsUploaded(o.Key.Camera, requestID)
 }
 
 // AdvanceEpoch ends the session, as a takeover does.

@@ -46,6 +46,7 @@ func (s *Shard) closeBatch() {
 	slices.Sort(b.order)
 	b.closedAt, b.isRunning = s.now, true
 	s.health = s.config.Health()
+	s.sweepCameras()
 }
 
 // advanceBatch handles the next step of the batch, and reviews the cameras that have no further datagram in it.
@@ -56,7 +57,7 @@ func (s *Shard) advanceBatch() {
 	}
 	firstIndex := 0
 	if b.handledCount > 0 {
-		firstIndex = s.findCameraIndex(b.getNextCamera())
+		firstIndex = searchCameras(s.activeCameras, b.getNextCamera())
 	}
 	for end := min(b.handledCount+batchStepSize, len(b.order)); b.handledCount < end; b.handledCount++ {
 		s.dueDatagrams = append(s.dueDatagrams, &b.datagrams[uint32(b.order[b.handledCount])])
@@ -78,19 +79,23 @@ func (b *batch) hasPassed(camera media.CameraID) bool {
 	return b.handledCount == len(b.order) || camera < b.getNextCamera()
 }
 
-// reviewCameras does the periodic work of the cameras from firstIndex on that the batch has passed.
+// reviewCameras does the periodic work of the active cameras from firstIndex on that the batch has passed.
 func (s *Shard) reviewCameras(firstIndex int) {
-	for index := firstIndex; index < len(s.cameras) && s.batch.hasPassed(s.cameras[index].id); index++ {
-		c := s.cameras[index]
+	for index := firstIndex; index < len(s.activeCameras) && s.batch.hasPassed(s.activeCameras[index].id); {
+		c := s.activeCameras[index]
 		c.updateConnected()
 		c.applyPolicy()
 		s.replicator.SendExtent(s.now, c.id)
 		if c.deadline <= s.now {
 			c.runTimers()
 		}
-		if c.isUnused() {
+		switch {
+		case c.isUnused():
 			s.removeCamera(c)
-			index--
+		case c.needsReviews():
+			index++
+		default:
+			c.deactivate()
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -27,11 +26,13 @@ type camera struct {
 	// isDeferred is set while the camera's datagrams and timers are handled in batches.
 	isDeferred  bool
 	isConnected bool
-	id          media.CameraID
-	attempts    []*attempt
-	session     *session
-	shard       *Shard
-	entry       *entry
+	// isActive says that Shard.activeCameras has the camera.
+	isActive bool
+	id       media.CameraID
+	attempts []*attempt
+	session  *session
+	shard    *Shard
+	entry    *entry
 
 	helloLimit *rate.Limiter
 	wait       waitPeriod
@@ -49,15 +50,10 @@ func (s *Shard) getOrCreateCamera(e *entry) *camera {
 			id:         e.record.Camera,
 			helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond),
 		}
-		s.cameras = slices.Insert(s.cameras, s.findCameraIndex(e.camera.id), e.camera)
+		s.cameras = insertCamera(s.cameras, e.camera)
 	}
+	e.camera.activate()
 	return e.camera
-}
-
-// findCameraIndex returns the index of the first camera whose ID is at least id.
-func (s *Shard) findCameraIndex(id media.CameraID) int {
-	index, _ := slices.BinarySearchFunc(s.cameras, id, func(c *camera, id media.CameraID) int { return cmp.Compare(c.id, id) })
-	return index
 }
 
 func (c *camera) isUnused() bool {
@@ -68,8 +64,8 @@ func (s *Shard) removeCamera(c *camera) {
 	c.endSession()
 	c.setConnected(false)
 	c.entry.camera = nil
-	index := s.findCameraIndex(c.id)
-	s.cameras = slices.Delete(s.cameras, index, index+1)
+	c.deactivate()
+	s.cameras = deleteCamera(s.cameras, c)
 }
 
 // handleData passes d to the session that it belongs to, or returns false if there is none.
@@ -104,6 +100,7 @@ func (c *camera) startSession(next *session) {
 	c.endSession()
 	c.session, c.attempts = next, nil
 	next.startedAt = c.shard.now
+	next.readDirective()
 	c.entry.sessionCount++
 	c.status.Camera = c.id
 	c.status.Spool, c.status.Run = next.hello.Spool, next.hello.Run
@@ -116,12 +113,13 @@ func (c *camera) startSession(next *session) {
 func (c *camera) endSession() {
 	if c.session != nil {
 		c.session.receiver.Close()
+		c.session.publishCompletions(nil)
 		c.session, c.isDeferred = nil, false
 	}
 }
 
 func (c *camera) handleEvent(event replication.Event) {
-	c.deadline = c.shard.now
+	c.scheduleTimers()
 	isAffected := func(s *session) bool { return s != nil && s.grant.Epoch == event.Epoch }
 	if event.Kind == replication.EventEpochContinued {
 		if c.session != nil {

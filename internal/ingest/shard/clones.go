@@ -38,6 +38,8 @@ func (c *camera) mayReplaceSession(hello wire.Hello) bool {
 		return isEnrolled || hasWaited || c.shard.replicator.IsLastLiveRun(c.id, hello.Run)
 	case c.session.hello.Run == hello.Run:
 		return true
+	case c.session.hello.Spool == hello.Spool && c.session.isIdle:
+		return silence > restartTimeout+wire.HeartbeatInterval
 	case c.session.hello.Spool == hello.Spool:
 		return silence > restartTimeout
 	default:

@@ -3,6 +3,7 @@ package shard
 import (
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +41,7 @@ type Limits struct {
 	Replication int64
 }
 
-// Config configures a Group. Every field is required. The functions only read, and do not block.
+// Config configures a Group. Every field but UploadDirective is required. The functions only read, and do not block.
 type Config struct {
 	ShardCount int
 	Limits     Limits
@@ -57,6 +58,8 @@ type Config struct {
 	Addresses func() []string
 	// ListAddresses returns the ingest addresses that a camera's agent should know, in the order in which it should try them.
 	ListAddresses func(media.CameraID) []string
+	// UploadDirective, unless it is nil, returns what a camera's agent is told. Call Group.ReviewCameras when it or Demand changes.
+	UploadDirective func(media.CameraID) wire.UploadDirective
 	// OwnAddress is this node's ingest address.
 	OwnAddress string
 	Logger     *slog.Logger
@@ -69,6 +72,8 @@ type Group struct {
 	responder     *wire.Responder
 	reorderBudget *receiver.Budget
 	shards        []*Shard
+	// completions maps a camera to the IDs of its requests that are uploaded, as a []uint32.
+	completions sync.Map
 	// overloadedUntil is a media.Instant.
 	overloadedUntil atomic.Int64
 	drops           [DropReasonCount]atomic.Uint64

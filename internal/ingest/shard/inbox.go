@@ -63,6 +63,9 @@ type input struct {
 	commits []commitResult
 	hints   []priorityHint
 	notices []queuedNotice
+	// reviews and reviewsAll are from Group.ReviewCameras.
+	reviews    []media.CameraID
+	reviewsAll bool
 
 	messages     []replicationMessage
 	messageBytes int
@@ -79,6 +82,7 @@ func (in *input) reset() {
 	in.commits = truncate(in.commits)
 	in.hints = truncate(in.hints)
 	in.notices = truncate(in.notices)
+	in.reviews, in.reviewsAll = in.reviews[:0], false
 	in.messages = truncate(in.messages)
 	in.messageBytes = 0
 	in.urgent.reset()

@@ -6,11 +6,11 @@ import (
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
-// TakeObservations appends what each camera's paths have carried since the previous call. It reuses the Paths of the
+// TakeObservations appends what the paths of each camera that is not idle have carried since the previous call. It reuses the Paths of the
 // elements beyond the length of cameras.
 func (s *Shard) TakeObservations(cameras []controller.Camera) []controller.Camera {
-	for _, c := range s.cameras {
-		if c.session == nil {
+	for _, c := range s.activeCameras {
+		if c.session == nil || c.session.isIdle {
 			continue
 		}
 		cameras = slices.Grow(cameras, 1)

@@ -63,6 +63,9 @@ func (c *camera) applyPolicy() {
 	s.replicator.SetDemand(s.now, c.id, demand)
 
 	isWatched := demand.Has(media.DemandWatched)
+	if isWatched {
+		c.session.wakeAgent()
+	}
 	receiver.SetBackfillPaused(!s.acceptsBackfill(c.entry))
 
 	// An agent expects prompt acks until the first one tells it that nobody watches.

@@ -25,6 +25,7 @@ type negotiatedParameters struct {
 type session struct {
 	negotiatedParameters
 	continuation
+	uploadState
 	camera    *camera
 	keys      *wire.Session
 	routes    [wire.MaxPaths]route
@@ -65,16 +66,21 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 	if s.keys.IsNewest(packet) {
 		s.routes[packet.Path] = d.route
 	}
-	c.lastContactAt, c.deadline = c.shard.now, c.shard.now
+	c.lastContactAt = c.shard.now
+	c.scheduleTimers()
 	if err := s.receiver.HandlePacket(d.arrivedAt, packet); err != nil {
 		c.shard.group.CountDrops(DropMalformed, 1)
 	}
 	for index := range c.shard.deliveries {
+		s.setIdle(false)
 		s.submitFrame(&c.shard.deliveries[index])
 		c.shard.deliveries[index].ReleasePayload()
 	}
 	c.shard.deliveries = truncate(c.shard.deliveries)
-	if message := s.receiver.Message(); message != nil {
+	message := s.receiver.Message()
+	if heartbeat, isHeartbeat := wire.ParseHeartbeat(message); isHeartbeat {
+		s.handleHeartbeat(heartbeat)
+	} else if message != nil {
 		s.handleAgentStatus(message)
 	}
 }
@@ -89,16 +95,18 @@ func (s *session) handleAgentStatus(message []byte) {
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
 	s.camera.status.observeAgent(clusterTime, status)
 	s.observeAgentEpoch(status.Epoch)
-	// An agent with nothing left to upload may be waiting for this answer before it exits.
-	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isAgentBehind() && !sh.lacksQuorum {
+	s.observeUpload(clusterTime, &status)
+	// An agent with nothing left to upload may be waiting for this answer before it exits, and an idle one repeats its status until it has it.
+	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isIdle && !s.isAgentBehind() && !s.isDirectiveOutdated() && !sh.lacksQuorum {
 		return
 	}
+	s.readDirective()
 	s.nextNoticeAt = sh.now.Add(noticeInterval)
 	s.sendNotice(wire.Notice{
 		StatusSentAt:    status.SentAt,
 		ClusterTime:     clusterTime,
 		TimeUncertainty: uncertainty,
-		Addresses:       sh.config.Addresses(),
+		Addresses:       sh.config.ListAddresses(s.camera.id),
 		NoQuorum:        sh.lacksQuorum,
 	})
 }
@@ -107,11 +115,14 @@ func (s *session) sendNotice(notice wire.Notice) {
 	if s.isAgentBehind() {
 		notice.Epoch = s.grant.Epoch
 	}
+	if s.isDirectiveOutdated() {
+		notice.Upload = &s.directive
+	}
 	for len(notice.Addresses) > 0 && len(notice.Encode()) > codec.MaxMessageSize {
-		notice.Addresses = notice.Addresses[1:]
+		notice.Addresses = notice.Addresses[:len(notice.Addresses)-1]
 	}
 	s.receiver.SendMessage(notice.Encode())
-	s.camera.deadline = s.camera.shard.now
+	s.camera.scheduleTimers()
 }
 
 func (s *session) reportOutcome(event replication.Event) {

@@ -35,12 +35,15 @@ type Shard struct {
 
 	entries media.CameraMap[entry]
 	// cameras holds the cameras of entries, sorted by ID.
-	cameras    []*camera
-	replicator *replication.Replicator
-	input      input
-	batch      batch
-	statistics Statistics
-	observedAt media.Instant
+	cameras []*camera
+	// activeCameras are those of cameras that polls and batches visit, sorted by ID. sweepIndex is the cursor of sweepCameras.
+	activeCameras []*camera
+	sweepIndex    int
+	replicator    *replication.Replicator
+	input         input
+	batch         batch
+	statistics    Statistics
+	observedAt    media.Instant
 
 	tokenKey        [32]byte
 	queuedHellos    []queuedHello
@@ -113,7 +116,7 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 	s.handleDatagrams(false)
 	s.input.reset()
 	s.readQueuedHellos()
-	for _, c := range s.cameras {
+	for _, c := range s.activeCameras {
 		if c.deadline <= now && (!c.isDeferred || len(c.attempts) > 0) {
 			c.runTimers()
 		}
@@ -148,6 +151,7 @@ func (s *Shard) handleControlInput(in *input) {
 			e.isDeferred = hint.isDeferred
 		}
 	}
+	s.handleReviews(in)
 	for _, queued := range in.notices {
 		e := s.entries.Get(queued.camera)
 		if e != nil && e.camera != nil && e.camera.session != nil {
@@ -173,6 +177,9 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 	}
 	e.isDeferred = e.isDeferred && e.Pair == update.Record.Pair
 	e.Pair, e.record = update.Record.Pair, update.Record
+	if e.camera != nil {
+		e.camera.activate()
+	}
 	s.replicator.ApplyRecord(s.now, update.Record)
 	if update.IsSealed {
 		s.replicator.Seal(update.Camera)

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// wakeInterval is the time between the acks that tell an idle agent of a viewer, until it answers.
+	wakeInterval = 100 * time.Millisecond
+	// maxSourceLag is how long after its capture a frame may reach the spool.
+	maxSourceLag = 5 * time.Second
+)
+
+// uploadState is what a session knows of its agent's uploads.
+type uploadState struct {
+	directive         wire.UploadDirective
+	directiveChecksum uint32
+	// agentUpload is from the session's latest status. It is nil before the first, and if the agent follows no directive.
+	agentUpload *wire.UploadStatus
+	// isIdle says that the agent sends only heartbeats.
+	isIdle     bool
+	nextWakeAt media.Instant
+	// hasCompletions says that Group.completions has an entry for the camera.
+	hasCompletions bool
+}
+
+// IsUploaded reports whether the camera's enrolled device has a session with this process, and has said that it has no frame of
+// the request left. requestID is one of the camera's UploadDirective.
+func (g *Group) IsUploaded(camera media.CameraID, requestID uint32) bool {
+	completed, isFound := g.completions.Load(camera)
+	return isFound && slices.Contains(completed.([]uint32), requestID)
+}
+
+// refreshDirective tells the agent of a change in its directive.
+func (c *camera) refreshDirective() {
+	if s := c.session; s != nil && s.readDirective() && s.isDirectiveOutdated() {
+		s.sendNotice(wire.Notice{})
+	}
+}
+
+// readDirective reports whether the directive has changed.
+func (s *session) readDirective() bool {
+	getDirective := s.camera.shard.config.UploadDirective
+	if getDirective == nil {
+		return false
+	}
+	previous := s.directiveChecksum
+	s.directive = getDirective(s.camera.id)
+	s.directive.Requests = s.directive.Requests[:min(len(s.directive.Requests), wire.MaxRequests)]
+	s.directiveChecksum = s.directive.ComputeChecksum()
+	return s.directiveChecksum != previous
+}
+
+func (s *session) isDirectiveOutdated() bool {
+	return s.directiveChecksum != 0 && s.agentUpload != nil && s.agentUpload.DirectiveChecksum != s.directiveChecksum
+}
+
+// observeUpload takes the upload state from a status that arrived at the cluster time now.
+func (s *session) observeUpload(now media.Timestamp, status *wire.AgentStatus) {
+	s.agentUpload = status.Upload
+	s.setIdle(status.Upload != nil && status.Upload.IsIdle)
+	var completed []uint32
+	for _, request := range s.directive.Requests {
+		if request.ID != 0 && !s.grant.Provisional && !s.isDirectiveOutdated() && isRequestComplete(now, status, request) {
+			completed = append(completed, request.ID)
+		}
+	}
+	s.publishCompletions(completed)
+}
+
+func isRequestComplete(now media.Timestamp, status *wire.AgentStatus, request wire.FootageRequest) bool {
+	if status.Upload == nil { // Such an agent uploads everything in order.
+		return now.Sub(request.End) > maxSourceLag && !slices.ContainsFunc(status.Pending, media.TimeRange{Start: request.Start, End: request.End}.Overlaps)
+	}
+	return slices.ContainsFunc(status.Upload.Requests, func(progress wire.RequestProgress) bool {
+		return progress.ID == request.ID && progress.State == wire.RequestComplete
+	})
+}
+
+func (s *session) publishCompletions(completed []uint32) {
+	if completions := &s.camera.shard.group.completions; len(completed) > 0 {
+		completions.Store(s.camera.id, completed)
+	} else if s.hasCompletions {
+		completions.Delete(s.camera.id)
+	}
+	s.hasCompletions = len(completed) > 0
+}
+
+func (s *session) setIdle(isIdle bool) {
+	if s.isIdle && !isIdle {
+		for range s.receiver.TakeMeasurements(s.camera.shard.now) { //nolint:revive // The idle period's measurements are discarded.
+		}
+	}
+	s.isIdle = isIdle
+}
+
+// handleHeartbeat repeats a notice that the agent needs and may have missed.
+func (s *session) handleHeartbeat(heartbeat wire.Heartbeat) {
+	sh := s.camera.shard
+	if s.setIdle(true); heartbeat.Fix.Position != nil {
+		clusterTime, _ := sh.config.Network.ClusterTime()
+		s.camera.status.observeFrame(clusterTime, &media.Frame{Track: media.TrackPosition, CaptureTime: heartbeat.Fix.Time, Payload: heartbeat.Fix.Position})
+	}
+	if s.isDirectiveOutdated() || s.isAgentBehind() || sh.lacksQuorum {
+		s.sendNotice(wire.Notice{NoQuorum: sh.lacksQuorum})
+	}
+}
+
+// wakeAgent tells an idle agent on all of its paths that it is watched.
+func (s *session) wakeAgent() {
+	if c := s.camera; s.isIdle && c.isConnected && c.shard.now >= s.nextWakeAt {
+		s.nextWakeAt = c.shard.now.Add(wakeInterval)
+		s.receiver.RequestAckOnAllPaths()
+		c.scheduleTimers()
+	}
+}
