@@ -12,14 +12,14 @@ import (
 // no degradation.
 func (n *node) runLeaderCheck(ctx context.Context) error {
 	changed := make(chan struct{}, 1)
-	n.mesh.OnPeerChange(func(mesh.PeerState) { wait.Notify(changed) })
+	n.mesh.OnLinkChange(func(mesh.PeerState) { wait.Notify(changed) })
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
 		}
-		peers := n.mesh.Peers()
+		peers := n.mesh.Links()
 		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
 			return slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
 				isLost := peer.Member.Process != 0 && !peer.Reachable && !mesh.IsReachedByPeer(peers, node)

@@ -17,7 +17,7 @@ func (n *node) buildMesh() error {
 		Self: mesh.Member{Node: n.cluster.Self().ID, Process: mesh.NewProcessID()}, Listener: listener, Loop: n.loop,
 		ServerTLS: n.cluster.ServerTLS(), ClientTLS: n.cluster.ClientTLS(), QueueBytes: n.budget.mesh,
 		GetHealth: n.getHealth, GetPollDelay: func() time.Duration { return n.ingest.GetPollDelay() },
-		Logger: n.logger, Registerer: n.registry,
+		LinkIdleTimeout: mesh.DefaultLinkIdleTimeout, Logger: n.logger, Registerer: n.registry,
 	})
 	n.applyAddresses(n.cluster.Nodes().List())
 	n.addCleanup(control.NewNodeTable(n.cluster.Store(), n.logger, n.applyAddresses).Close)
@@ -27,14 +27,12 @@ func (n *node) buildMesh() error {
 }
 
 func (n *node) applyAddresses(nodes []control.NodeInfo) {
-	meshAddresses := map[mesh.NodeID]string{}
 	var ingestAddresses []string
 	for _, info := range nodes {
-		meshAddresses[info.ID] = info.MeshAddress
 		if info.IsServing() && !slices.Contains(ingestAddresses, info.IngestAddress) {
 			ingestAddresses = append(ingestAddresses, info.IngestAddress)
 		}
 	}
-	n.mesh.SetAddresses(meshAddresses)
+	n.mesh.SetNodes(nodes)
 	n.ingestAddresses.Store(&ingestAddresses)
 }

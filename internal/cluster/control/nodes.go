@@ -34,6 +34,8 @@ type NodeInfo struct {
 	MeshAddress    string `json:"mesh_address"`
 	// IngestAddress is the UDP host:port that cameras send to.
 	IngestAddress string `json:"ingest_address"`
+	// IngestAlternatives holds the node's further UDP addresses and TLS URLs for cameras, separated by spaces.
+	IngestAlternatives string `json:"ingest_alternatives,omitempty"`
 	// APIURL is the base URL that browsers and clients use, such as "https://a.example:8443".
 	APIURL string `json:"api_url"`
 	// PredatesRestore is set from a restore until the node follows it. Meanwhile the node may serve the old cluster.

@@ -70,22 +70,29 @@ func (m *Mesh) EarliestLocal(member Member, instant media.Instant) (media.Instan
 	return 0, false
 }
 
-// ClusterTime returns the median of the nodes' wall clocks, so that a minority of wrong or stepping
+// ClusterTime returns the median of the nodes' wall clocks, or of the voters' in a divided cluster, so that a minority of wrong or stepping
 // clocks has no effect. A majority of the clocks that were heard lie within uncertainty of it.
 func (m *Mesh) ClusterTime() (now media.Timestamp, uncertainty time.Duration) {
 	estimate := m.clock.estimate.Load()
 	return media.Timestamp(0).Add(time.Duration(media.Now()) + estimate.offset), estimate.uncertainty
 }
 
+// updateClock takes the clocks to which every node has a link: all of an undivided cluster, and otherwise the voters'.
 func (m *Mesh) updateClock() {
-	peers := *m.peers.Load()
-	offsets := []wallOffset{readWallOffset()}
-	for _, p := range peers {
-		if clock := p.clock.Load(); clock != nil && clock.isPrecise() && p.getState().Reachable {
-			offsets = append(offsets, clock.wallOffset)
+	var offsets []wallOffset
+	usesAllNodes, nodeCount := !m.appliedTopology.isDivided, 0
+	if usesAllNodes || m.appliedTopology.self.Voter {
+		offsets, nodeCount = append(offsets, readWallOffset()), 1
+	}
+	for _, p := range m.sortedPeers {
+		if usesAllNodes || p.role.isVoter {
+			nodeCount++
+			if clock := p.clock.Load(); clock != nil && clock.isPrecise() && p.published.Reachable {
+				offsets = append(offsets, clock.wallOffset)
+			}
 		}
 	}
-	m.clock.update(offsets, len(peers)+1)
+	m.clock.update(offsets, nodeCount)
 }
 
 type clockEstimate struct {

@@ -6,7 +6,8 @@ import (
 )
 
 // Each node reports, in its heartbeats, the peers whose round trips are much slower than its others'. A node
-// that most of its peers report is degraded. A round trip is that of a heartbeat, or of video if that takes longer. See journal/degraded-nodes.md.
+// that most of its peers report is degraded. A round trip is that of a heartbeat, or of video if that takes longer, less
+// the distance between two domains. Only the nodes of one subcluster report each other. See journal/degraded-nodes.md.
 const (
 	// A round trip is slow above slowMargin plus slowFactor times the median of the other peers' round trips.
 	slowMargin = 100 * time.Millisecond
@@ -77,8 +78,9 @@ func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 	roundTrips, isLaneSlower := make([]time.Duration, len(reachable)), make([]bool, len(reachable))
 	var normalBytes int64
 	for index, p := range reachable {
-		heartbeatRoundTrip, laneRoundTrip := p.estimateRoundTrip(), p.measureLaneDelay()
-		roundTrips[index], isLaneSlower[index] = max(heartbeatRoundTrip, laneRoundTrip), laneRoundTrip > heartbeatRoundTrip
+		heartbeatRoundTrip, baseRoundTrip := p.estimateRoundTrip()
+		laneRoundTrip := p.measureLaneDelay()
+		roundTrips[index], isLaneSlower[index] = max(heartbeatRoundTrip, laneRoundTrip, baseRoundTrip)-baseRoundTrip, laneRoundTrip > heartbeatRoundTrip
 	}
 	for index, p := range reachable {
 		sentBytes := p.recentSentBytes.Swap(0)
@@ -127,7 +129,7 @@ func (m *Mesh) IsDegraded() bool { return m.isDegraded.Load() }
 
 // markDegraded sets Health.Degraded in states, and the result of IsDegraded.
 func (m *Mesh) markDegraded(states []PeerState) {
-	degraded := selectDegraded(m.config.Self.Node, m.slowPeers, states)
+	degraded := selectDegraded(m.config.Self.Node, m.heartbeat.SlowPeers, states)
 	for index := range states {
 		states[index].Health.Degraded = slices.Contains(degraded, states[index].Member.Node)
 	}
@@ -137,4 +139,18 @@ func (m *Mesh) markDegraded(states []PeerState) {
 		m.metrics.degradedNodes.Set(float64(len(degraded)))
 		m.config.Logger.Warn("the set of degraded nodes changed", "degraded", degraded)
 	}
+}
+
+// GetQueueDelay returns by how much the current heartbeat round trip with node exceeds the shortest, or 0 with no link.
+func (m *Mesh) GetQueueDelay(node NodeID) time.Duration {
+	p := m.getPeer(node)
+	if p == nil {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.detector.clock == nil {
+		return 0
+	}
+	return max(p.detector.estimateNetworkRoundTrip()-p.detector.getBaseRoundTrip(), 0)
 }

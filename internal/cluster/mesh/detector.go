@@ -15,6 +15,8 @@ const (
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
 	reconnectAfterTicks = 40
+	// MaxBaseRoundTrip is the longest round trip between two sites that the timeouts follow.
+	MaxBaseRoundTrip = 100 * time.Millisecond
 )
 
 // Detector is the failure detector for one peer. It is a state machine, which the deterministic simulation runs too.
@@ -26,7 +28,9 @@ type Detector struct {
 	silentTicks int
 	// roundTrip is the duration of that round trip, without the wait for the peer's tick.
 	roundTrip time.Duration
-	clock     *peerClock
+	// leastRoundTrip is the shortest one with this process. It is valid while clock is not nil.
+	leastRoundTrip time.Duration
+	clock          *peerClock
 }
 
 // NewDetector returns a Detector that suspects node.
@@ -45,10 +49,21 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 	if received.EchoProcess == self && received.EchoSentAt != d.latest.EchoSentAt {
 		d.silentTicks = 0
 		d.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
+		if d.clock == nil || d.roundTrip < d.leastRoundTrip {
+			d.leastRoundTrip = max(d.roundTrip, 0)
+		}
 		d.clock = d.clock.addSample(now, process, received)
 	}
 	d.latest, d.receivedAt = received, now
 	return hasChanged
+}
+
+func (d *Detector) getBaseRoundTrip() time.Duration { return min(d.leastRoundTrip, MaxBaseRoundTrip) }
+
+// getSuspectTicks adds the round trip that TCP needs to resend a lost heartbeat. Heartbeats are pipelined, so
+// distance alone causes no silence.
+func (d *Detector) getSuspectTicks() int {
+	return suspectAfterTicks + int(d.getBaseRoundTrip()/heartbeatInterval)
 }
 
 // FillEcho sets the echo fields of the next heartbeat to the peer.
@@ -64,7 +79,11 @@ func (d *Detector) AdvanceTick() (shouldReconnect bool) {
 
 // EstimateRoundTrip returns the last round trip, the least that the outstanding one can take, or the peer's PollDelay.
 func (d *Detector) EstimateRoundTrip() time.Duration {
-	return max(d.roundTrip, d.latest.PollDelay, time.Duration(d.silentTicks-lateAfterTicks)*heartbeatInterval)
+	return max(d.estimateNetworkRoundTrip(), d.latest.PollDelay)
+}
+
+func (d *Detector) estimateNetworkRoundTrip() time.Duration {
+	return max(d.roundTrip, time.Duration(d.silentTicks-lateAfterTicks)*heartbeatInterval)
 }
 
 // EarliestLocal is Mesh.EarliestLocal for a process of the peer.
@@ -75,8 +94,8 @@ func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (medi
 // GetState returns the peer's state, without Disconnects. isConnected says that every lane is connected.
 func (d *Detector) GetState(isConnected bool) PeerState {
 	return PeerState{
-		Member: d.member, Reachable: isConnected && d.silentTicks <= suspectAfterTicks, Health: d.latest.Health, Reaches: d.latest.Reaches,
-		IsOutdated: d.latest.Release < currentRelease, slowPeers: d.latest.SlowPeers, IsLate: d.silentTicks > lateAfterTicks,
+		Member: d.member, Reachable: isConnected && d.silentTicks <= d.getSuspectTicks(), Health: d.latest.Health, Reaches: d.latest.Reaches,
+		slowPeers: d.latest.SlowPeers, IsLate: d.silentTicks > lateAfterTicks,
 	}
 }
 

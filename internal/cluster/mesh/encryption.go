@@ -9,7 +9,7 @@ import (
 	"github.com/flynn/noise"
 )
 
-// crypto/tls copies each byte twice in each direction. A lane of protocolNoise therefore uses TLS only for a
+// crypto/tls copies each byte twice in each direction. A lane therefore uses TLS only for a
 // Noise_NNpsk0_25519_AESGCM_SHA256 handshake, and then carries its bytes in Noise transport messages, called records here:
 //
 //	0                  2

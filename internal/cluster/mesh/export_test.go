@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"net/http"
-	"testing"
 )
 
 // HTTPClient and URL let tests build requests with other credentials than those of SendRequest.
@@ -10,12 +9,5 @@ func (m *Mesh) HTTPClient() *http.Client { return m.streamClient }
 
 func (m *Mesh) URL(node NodeID, path string) string { return m.formatURL(node, path) }
 
-// RunWithEachProtocol runs test once for each version that two nodes can negotiate.
-func RunWithEachProtocol(t *testing.T, test func(*testing.T)) {
-	protocols := supportedProtocols
-	defer func() { supportedProtocols = protocols }()
-	for index, protocol := range protocols {
-		supportedProtocols = protocols[index:]
-		t.Run(protocol, test)
-	}
-}
+// HasSession reports whether the link to node is open or lingers.
+func (m *Mesh) HasSession(node NodeID) bool { return m.getPeer(node).session.Load() != nil }

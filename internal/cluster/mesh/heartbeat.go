@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,13 +12,9 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-const (
-	heartbeatInterval = 50 * time.Millisecond
-	// currentRelease numbers this release. The first two send no number.
-	currentRelease = 3
-)
+const heartbeatInterval = 50 * time.Millisecond
 
-// Heartbeat goes to every peer on every tick, in CBOR. Its echo of the latest heartbeat from that
+// Heartbeat goes over every open link on every tick, in CBOR. Its echo of the latest heartbeat from that
 // peer completes a round trip.
 type Heartbeat struct {
 	SentAt         media.Instant `cbor:"1,keyasint"`
@@ -30,43 +25,59 @@ type Heartbeat struct {
 	Health         Health        `cbor:"6,keyasint,omitzero"`
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
-	Release        int           `cbor:"9,keyasint"`
-	PollDelay      time.Duration `cbor:"10,keyasint,omitempty"`
+	// NeedsLink is set while the sender keeps the link open.
+	NeedsLink bool          `cbor:"9,keyasint,omitempty"`
+	PollDelay time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
-// NewHeartbeat returns a heartbeat of this release. offset is Unix time minus the sender's monotonic time.
+// NewHeartbeat returns a heartbeat with no echo. offset is Unix time minus the sender's monotonic time.
 func NewHeartbeat(offset time.Duration) Heartbeat {
-	return Heartbeat{WallOffset: offset, Release: currentRelease}
+	return Heartbeat{WallOffset: offset}
 }
 
-func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
+func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	var loopTickCount int64
+	m.heartbeat = NewHeartbeat(readWallOffset())
+	m.publishView()
 	for {
-		m.publishStates()
 		select {
 		case <-ctx.Done():
 			return
 		case <-m.changed:
-			m.reconcilePeers(ctx, writers)
+			m.applyTopology(ctx, links)
+			for _, p := range m.sortedPeers {
+				if p.needsEarlyHeartbeat.Swap(false) {
+					m.sendHeartbeat(p)
+				}
+			}
 		case <-ticker.C:
 			// The event loop reads the heartbeats. While it is blocked this node acts as if paused, and its peers take over.
 			previousCount := loopTickCount
-			if loopTickCount = m.config.Loop.CountTicks(); loopTickCount == previousCount {
-				continue
+			if loopTickCount = m.config.Loop.CountTicks(); loopTickCount != previousCount {
+				m.runTick()
 			}
-			for _, p := range *m.peers.Load() {
-				if m.config.IsKnownToRun == nil || !m.config.IsKnownToRun(p.node) {
-					p.advanceTick()
-				}
-			}
-			// Takeovers wait for every node's suspicion, so it goes out in the same tick.
-			m.publishStates()
-			m.sendHeartbeats()
 		}
+		m.publishView()
 		m.updateClock()
 	}
+}
+
+func (m *Mesh) runTick() {
+	for _, p := range m.sortedPeers {
+		if p.session.Load() == nil {
+			continue
+		}
+		p.advanceIdleTicks(m.idleTimeoutTicks)
+		if m.config.IsKnownToRun == nil || !m.config.IsKnownToRun(p.node) {
+			p.advanceTick()
+		}
+	}
+	// Takeovers wait for every node's suspicion, so it goes out in the same tick.
+	m.publishView()
+	m.sendHeartbeats()
+	m.sendNodeReports()
 }
 
 func (m *Mesh) sendHeartbeats() {
@@ -77,22 +88,33 @@ func (m *Mesh) sendHeartbeats() {
 	if m.config.GetPollDelay != nil {
 		next.PollDelay = m.config.GetPollDelay()
 	}
-	var reachable []*peer
-	for _, state := range m.Peers() {
-		if state.Reachable {
-			next.Reaches = append(next.Reaches, state.Member.Node)
-			reachable = append(reachable, m.getPeer(state.Member.Node))
+	var reachablePeers []*peer
+	for _, p := range m.sortedPeers {
+		if p.published.Reachable && p.role.isPermanent {
+			next.Reaches = append(next.Reaches, p.node)
+		}
+		if p.published.Reachable && p.role.isLocal {
+			reachablePeers = append(reachablePeers, p)
 		}
 	}
-	m.slowPeers = m.classifyPeers(reachable)
-	next.SlowPeers = m.slowPeers
-	m.metrics.reachablePeers.Set(float64(len(next.Reaches)))
-	for _, p := range *m.peers.Load() {
-		p.fillEcho(&next)
-		next.SentAt = media.Now()
-		message, _ := cbor.Marshal(next) // Every field is encodable.
-		p.queues[laneControl].push(kindHeartbeat, message)
+	if next.SlowPeers = m.classifyPeers(reachablePeers); !slices.Equal(next.SlowPeers, m.heartbeat.SlowPeers) {
+		m.isViewStale.Store(true)
 	}
+	m.heartbeat = next
+	m.metrics.reachablePeers.Set(float64(len(reachablePeers)))
+	for _, p := range m.sortedPeers {
+		m.sendHeartbeat(p)
+	}
+}
+
+func (m *Mesh) sendHeartbeat(p *peer) {
+	next := m.heartbeat
+	if p.session.Load() == nil || !p.fillEcho(&next) {
+		return
+	}
+	next.NeedsLink, next.SentAt = m.needsLink(p), media.Now()
+	message, _ := cbor.Marshal(next) // Every field is encodable.
+	p.queues[laneControl].push(kindHeartbeat, message)
 }
 
 func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
@@ -102,54 +124,4 @@ func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
 	} else if p.receiveHeartbeat(media.Now(), m.config.Self.Process, process, received) {
 		wait.Notify(m.changed)
 	}
-}
-
-// publishStates replaces the snapshot that Peers returns, if it has changed, and tells the observers.
-func (m *Mesh) publishStates() {
-	peers := *m.peers.Load()
-	states := make([]PeerState, 0, len(peers))
-	for _, node := range slices.Sorted(maps.Keys(peers)) {
-		state := peers[node].getState()
-		states = append(states, state)
-		if peers[node].reachable.Swap(state.Reachable) != state.Reachable {
-			m.config.Logger.Info("peer reachability changed", "peer", node, "reachable", state.Reachable)
-			if !state.Reachable {
-				m.metrics.suspicions.Inc()
-			} else {
-				// A connection from before the fault may be dead, or in retransmission backoff.
-				m.requestClient.CloseIdleConnections()
-			}
-		}
-	}
-	m.isPartitioned.Store(DetectPartition(m.IsPartitioned(), states))
-	m.markDegraded(states)
-	previous := *m.states.Swap(&states)
-	if slices.EqualFunc(previous, states, PeerState.Equals) {
-		return
-	}
-	for _, state := range previous {
-		if peers[state.Member.Node] == nil {
-			m.notifyObservers(PeerState{Member: state.Member, Disconnects: state.Disconnects + 1})
-		}
-	}
-	for _, state := range states {
-		if !slices.ContainsFunc(previous, state.Equals) {
-			m.notifyObservers(state)
-		}
-	}
-}
-
-func (m *Mesh) notifyObservers(state PeerState) {
-	m.mutex.Lock()
-	observers := m.observers
-	m.mutex.Unlock()
-	for _, observer := range observers {
-		observer(state)
-	}
-}
-
-// Equals reports whether observers need not be told of a change from s to other.
-func (s PeerState) Equals(other PeerState) bool {
-	return s.Member == other.Member && s.Reachable == other.Reachable && s.Health == other.Health &&
-		s.Disconnects == other.Disconnects && slices.Equal(s.Reaches, other.Reaches)
 }

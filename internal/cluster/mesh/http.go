@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +26,7 @@ func (m *Mesh) Mux() *http.ServeMux { return m.mux }
 
 // formatURL returns the URL of path on node, which may be this node. path starts with a slash.
 func (m *Mesh) formatURL(node NodeID, path string) string {
-	return "https://" + m.getAddresses()[node] + path
+	return "https://" + m.topology.Load().addresses[node] + path
 }
 
 // SendRequest sends an idempotent HTTP request to node, which may be this node, and passes the body of
@@ -51,7 +50,7 @@ func (m *Mesh) sendWithClient(
 	}
 	// net/http repeats a request with this key if a pooled connection turns out to be closed.
 	request.Header["Idempotency-Key"] = nil
-	request.Header[protocolHeader] = supportedProtocols
+	request.Header.Set(protocolHeader, protocolVersion)
 	response, err := client.Do(request)
 	if err != nil {
 		return err
@@ -82,7 +81,7 @@ func newHTTPClient(dialer *net.Dialer, config *tls.Config, usesHTTP2 bool) *http
 // serve accepts HTTP and message connections until ctx ends, and waits for all of them to close.
 func (m *Mesh) serve(ctx context.Context) error {
 	config := m.config.ServerTLS.Clone()
-	config.NextProtos = append(slices.Clone(supportedProtocols), "h2", "http/1.1")
+	config.NextProtos = []string{protocolVersion, "h2", "http/1.1"}
 	var connections sync.WaitGroup
 	// An HTTP/2 handler can outlive its connection.
 	var handlers sync.RWMutex
@@ -114,12 +113,10 @@ func (m *Mesh) serve(ctx context.Context) error {
 			}
 		},
 	}
-	for _, protocol := range supportedProtocols {
-		server.TLSNextProto[protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			preauth.FindConn(conn).LiftLimits()
-			err := m.readConnection(conn)
-			m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
-		}
+	server.TLSNextProto[protocolVersion] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+		preauth.FindConn(conn).LiftLimits()
+		err := m.readConnection(conn)
+		m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
 	}
 	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
 	defer stop()

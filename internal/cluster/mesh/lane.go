@@ -9,6 +9,7 @@ type Kind uint8
 const (
 	// The control lane is written at once, and never waits behind video. It is not for per-frame messages.
 	kindHeartbeat Kind = iota
+	kindNodeReport
 	KindOwnership
 	KindFanoutControl
 	KindShortageReport
@@ -19,6 +20,7 @@ const (
 	KindDownlink
 	KindPriorityHint
 	KindFanout
+	KindAnnouncement
 
 	// The batched lane carries the live video that nobody watches.
 	KindReplication

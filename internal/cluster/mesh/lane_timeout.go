@@ -3,8 +3,9 @@ package mesh
 import (
 	"syscall"
 
-	"example.com/fieldcam/internal/eventloop"
 	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/eventloop"
 )
 
 // laneTimeout is how long a lane's bytes may stay unacknowledged before its connection is replaced.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/fieldcam/internal/eventloop"
-	"example.com/fieldcam/internal/wait"
 )
 
 // MaxMessageSize is the largest message in bytes. It holds one frame of the largest size.
@@ -30,6 +28,8 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// QueueBytes limits all send queues together. The last message to enter may exceed it.
 	QueueBytes int64
+	// LinkIdleTimeout is how long this node needs a link after the last call of Send or OpenLink for it.
+	LinkIdleTimeout time.Duration
 	// GetHealth is called for every heartbeat. It may be nil.
 	GetHealth func() Health
 	// GetPollDelay is too. It returns how long video waits for this node to handle it.
@@ -40,7 +40,7 @@ type Config struct {
 	Registerer   prometheus.Registerer
 }
 
-// Mesh is one node's connections to all other nodes.
+// Mesh is one node's links to the other nodes.
 type Mesh struct {
 	config                      Config
 	metrics                     metrics
@@ -48,19 +48,28 @@ type Mesh struct {
 	requestClient, streamClient *http.Client
 	clock                       clusterClock
 	budget                      queueBudget
-	isDegraded, isPartitioned   atomic.Bool
-	// Only the heartbeat goroutine uses slowPeers, this node's report, and degradedNodes.
-	slowPeers, degradedNodes []NodeID
-	handlers                 [kindCount]atomic.Pointer[Handler]
-	// peers and states are immutable snapshots that the heartbeat goroutine replaces.
-	peers  atomic.Pointer[map[NodeID]*peer]
-	states atomic.Pointer[[]PeerState]
+	idleTimeoutTicks            int32
+	handlers                    [kindCount]atomic.Pointer[Handler]
+	topology                    atomic.Pointer[topology]
+	// peers and view are immutable snapshots that the heartbeat goroutine replaces. peers has every other node.
+	peers      atomic.Pointer[map[NodeID]*peer]
+	view       atomic.Pointer[view]
+	isDegraded atomic.Bool
+	// isViewStale is set when an input of view has changed that is not the state of a link.
+	isViewStale atomic.Bool
 	// changed wakes the heartbeat goroutine before its next tick.
 	changed chan struct{}
 
+	// Only the heartbeat goroutine uses the fields of this group.
+	appliedTopology *topology
+	sortedPeers     []*peer
+	// heartbeat holds the fields that the latest tick has sent to all peers.
+	heartbeat     Heartbeat
+	degradedNodes []NodeID
+	reportSender  reportSender
+
 	mutex     sync.Mutex // A leaf lock.
-	addresses map[NodeID]string
-	observers []func(PeerState)
+	observers [scopeCount][]func(PeerState)
 }
 
 // New returns a Mesh with no peers.
@@ -72,7 +81,9 @@ func New(config Config) *Mesh {
 	}
 	m.budget.limitBytes = config.QueueBytes
 	m.peers.Store(&map[NodeID]*peer{})
-	m.states.Store(&[]PeerState{})
+	m.view.Store(&view{})
+	m.topology.Store(&topology{})
+	m.idleTimeoutTicks = int32(config.LinkIdleTimeout / heartbeatInterval)
 	m.clock.update([]wallOffset{readWallOffset()}, 1)
 	return m
 }
@@ -80,48 +91,17 @@ func New(config Config) *Mesh {
 // Self returns this process's identity.
 func (m *Mesh) Self() Member { return m.config.Self }
 
-// SetAddresses replaces the cluster's nodes and their peer addresses. It may include this node.
-func (m *Mesh) SetAddresses(addresses map[NodeID]string) {
-	m.mutex.Lock()
-	m.addresses = maps.Clone(addresses)
-	m.mutex.Unlock()
-	wait.Notify(m.changed)
-}
-
-func (m *Mesh) getAddresses() map[NodeID]string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.addresses
-}
-
 // Handle sets the handler for kind. Messages of a kind with no handler are dropped.
 func (m *Mesh) Handle(kind Kind, handler Handler) { m.handlers[kind].Store(&handler) }
 
-// OnPeerChange adds an observer of every change to a PeerState. Calls come from one goroutine, after
-// Peers reflects the change, and must not block. A removed node is reported as unreachable.
-func (m *Mesh) OnPeerChange(observer func(PeerState)) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.observers = append(m.observers, observer)
-}
-
-// Peers returns the state of every other node, by rising NodeID. The caller must not modify it.
-func (m *Mesh) Peers() []PeerState { return *m.states.Load() }
-
-// IsPartitioned returns the latest result of DetectPartition.
-func (m *Mesh) IsPartitioned() bool { return m.isPartitioned.Load() }
-
-// IsReachable reports whether node is this node or a reachable peer.
-func (m *Mesh) IsReachable(node NodeID) bool {
-	p := m.getPeer(node)
-	return node == m.config.Self.Node || p != nil && p.reachable.Load()
-}
-
-// Send encrypts the concatenation of parts into the queue for another node. It never blocks. It
-// returns false, and sends nothing, if the lane is disconnected or its queue is full.
+// Send encrypts the concatenation of parts into the queue for another node. It never blocks. It returns false, and
+// sends nothing, if the lane is disconnected or its queue is full. It calls OpenLink, and the queue of a link that was
+// closed holds messages until the lane's first connection attempt ends.
 func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
-	if p := m.getPeer(to); p != nil && p.queues[kind.LaneIndex()].push(kind, parts...) {
-		return true
+	if p := m.getPeer(to); p != nil {
+		if m.markNeeded(p); p.queues[kind.LaneIndex()].push(kind, parts...) {
+			return true
+		}
 	}
 	m.metrics.refusedMessages[kind.LaneIndex()].Inc()
 	return false
@@ -130,19 +110,23 @@ func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
 // QueueUsage returns the filled share, from 0 to 1, of the queue that Send would use. Senders of
 // lower priority use it to leave room for others.
 func (m *Mesh) QueueUsage(to NodeID, kind Kind) float64 {
-	if p := m.getPeer(to); p != nil {
+	switch p := m.getPeer(to); {
+	case p == nil:
+		return 1
+	case p.session.Load() == nil:
+		return 0
+	default:
 		return p.queues[kind.LaneIndex()].readUsage()
 	}
-	return 1
 }
 
 func (m *Mesh) getPeer(node NodeID) *peer { return (*m.peers.Load())[node] }
 
-// Run serves the peer port and keeps every peer connected until ctx ends.
+// Run serves the peer port and keeps the open links connected until ctx ends.
 func (m *Mesh) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	m.reconcilePeers(ctx, &group)
+	m.applyTopology(ctx, &group)
 	group.Go(func() { m.runHeartbeats(ctx, &group) })
 	err := m.serve(ctx)
 	cancel()
@@ -150,27 +134,4 @@ func (m *Mesh) Run(ctx context.Context) error {
 	m.requestClient.CloseIdleConnections()
 	m.streamClient.CloseIdleConnections()
 	return err
-}
-
-// reconcilePeers starts the writers of added nodes and stops those of removed nodes.
-func (m *Mesh) reconcilePeers(ctx context.Context, group *sync.WaitGroup) {
-	addresses := m.getAddresses()
-	peers := maps.Clone(*m.peers.Load())
-	for node, p := range peers {
-		if _, exists := addresses[node]; !exists {
-			p.cancel()
-			delete(peers, node)
-		}
-	}
-	for node := range addresses {
-		if node == m.config.Self.Node || peers[node] != nil {
-			continue
-		}
-		p := newPeer(ctx, node, &m.budget)
-		peers[node] = p
-		for l := range laneCount {
-			group.Go(func() { m.runWriter(p, l) })
-		}
-	}
-	m.peers.Store(&peers)
 }

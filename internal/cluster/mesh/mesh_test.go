@@ -29,10 +29,6 @@ const (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
-	mesh.RunWithEachProtocol(t, checkMessageDelivery)
-}
-
-func checkMessageDelivery(t *testing.T) {
 	meshes := meshtest.New(t, 2).Meshes
 	for _, kind := range []mesh.Kind{mesh.KindOwnership, mesh.KindFanout, mesh.KindReplication, mesh.KindBackfill} {
 		sizes := []int{0, 1, 70_000, 3, media.MaxPayloadSize, 1200}
@@ -95,7 +91,7 @@ func TestRestartIsReportedWithANewProcess(t *testing.T) {
 	waitForChange(func(state mesh.PeerState) bool { return !state.Reachable && state.Disconnects > 0 })
 	cluster.Restart(1)
 	waitForChange(func(state mesh.PeerState) bool { return state.Reachable && state.Member == cluster.Meshes[1].Self() })
-	cluster.Meshes[0].SetAddresses(nil)
+	cluster.Meshes[0].SetNodes(nil)
 	waitForChange(func(state mesh.PeerState) bool { return !state.Reachable && len(cluster.Meshes[0].Peers()) == 0 })
 	require.False(t, cluster.Meshes[0].Send(2, mesh.KindOwnership))
 }

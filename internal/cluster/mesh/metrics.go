@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	sentBytes, refusedMessages    [laneCount]prometheus.Counter
-	suspicions                    prometheus.Counter
-	reachablePeers, degradedNodes prometheus.Gauge
+	sentBytes, refusedMessages               [laneCount]prometheus.Counter
+	suspicions                               prometheus.Counter
+	reachablePeers, degradedNodes, openLinks prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -22,7 +22,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}
 	m := metrics{
 		suspicions:     newCounters("suspicions_total", "Times that a reachable peer became unreachable.").WithLabelValues(),
-		reachablePeers: newGauge("reachable_peers", "Peers with which heartbeat round trips complete."),
+		reachablePeers: newGauge("reachable_peers", "Nodes of this subcluster with which heartbeat round trips complete."),
+		openLinks:      newGauge("open_links", "Links to the subcluster, to the voters, and those opened on demand."),
 		degradedNodes:  newGauge("degraded_nodes", "Nodes that most of their peers find much slower than the rest."),
 	}
 	sentBytes := newCounters("sent_bytes_total", "Message bytes written to peers.", "lane")

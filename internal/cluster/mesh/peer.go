@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// peer holds the connections to one other node and the failure detector's state for it.
+// peer holds the link to one other node and the failure detector's state for it.
 type peer struct {
 	node NodeID
 	// ctx ends when the node leaves the cluster.
@@ -18,15 +18,30 @@ type peer struct {
 	cancel        context.CancelFunc
 	queues        [laneCount]*sendQueue
 	readerMutexes [laneCount]sync.Mutex
-	reachable     atomic.Bool
+	// session is nil while the link is closed. It changes under mutex, and opened signals each new one.
+	session atomic.Pointer[linkSession]
+	opened  chan struct{}
+	// idleTicks counts the ticks since this node last used the link.
+	idleTicks atomic.Int32
+	// contacted ends the backoff of each lane's writer when the peer connects.
+	contacted [laneCount]chan struct{}
+	// needsEarlyHeartbeat lets a link that is connecting complete its first round trip without waiting for ticks.
+	needsEarlyHeartbeat atomic.Bool
 	// clock repeats that of detector, for readers that take no lock.
-	clock atomic.Pointer[peerClock]
+	clock  atomic.Pointer[peerClock]
+	report atomic.Pointer[nodeReport]
 	// recentSentBytes counts the bytes written since the last heartbeat tick.
 	recentSentBytes atomic.Int64
-	// Only the heartbeat goroutine uses slowness.
-	slowness slownessReport
+
+	// Only the heartbeat goroutine uses the fields of this group.
+	slowness  slownessReport
+	published PeerState
+	// reportedOver is the Link over which the peer has been sent this voter's latest nodeReport.
+	reportedOver Link
 
 	mutex sync.Mutex // Taken after a reader mutex and before a queue's.
+	// role is written by the heartbeat goroutine, which reads it without mutex.
+	role peerRole
 	// An entry of outbound is nil while its lane is disconnected.
 	outbound [laneCount]*queueOutput
 	// inbound closes the current connections.
@@ -34,25 +49,43 @@ type peer struct {
 	disconnects uint64
 	detector    Detector
 	wentSilent  bool
+	// peerIdleTicks counts the ticks since the peer last stated that it needs the link.
+	peerIdleTicks  int32
+	isNeededByPeer bool
+	// connectingTicks is the time that remains for the first round trip of a session that was opened on demand.
+	connectingTicks int
 }
 
 func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
-	p := &peer{node: node, detector: NewDetector(node)}
+	p := &peer{node: node, detector: NewDetector(node), opened: make(chan struct{}, 1), peerIdleTicks: neverTicks}
 	p.ctx, p.cancel = context.WithCancel(ctx)
+	p.idleTicks.Store(neverTicks)
 	for l := range laneCount {
-		p.queues[l] = newSendQueue(l, budget)
+		p.queues[l], p.contacted[l] = newSendQueue(l, budget), make(chan struct{}, 1)
 	}
 	return p
 }
 
-// setOutbound takes nil when the lane has disconnected.
-func (p *peer) setOutbound(l lane, output *queueOutput) {
+func (p *peer) setRole(role peerRole) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.role = role
+}
+
+// setOutbound takes nil when a connection of the lane, or an attempt to make one, has ended.
+func (p *peer) setOutbound(l lane, output *queueOutput) {
+	p.mutex.Lock()
+	wasAccepting := p.queues[l].setOutput(output)
 	p.outbound[l] = output
-	p.queues[l].setOutput(output)
-	if output == nil {
+	if output == nil && wasAccepting {
 		p.disconnects++
+		p.connectingTicks = 0
+	} else if l == laneControl && p.connectingTicks > 0 {
+		p.needsEarlyHeartbeat.Store(true)
+	}
+	p.mutex.Unlock()
+	if output != nil && wasAccepting {
+		output.startWrite()
 	}
 }
 
@@ -74,22 +107,30 @@ func (p *peer) countDisconnect() {
 func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.connectingTicks > 0 && p.detector.clock == nil {
+		p.needsEarlyHeartbeat.Store(true)
+	}
+	wasNeededByPeer := p.isNeededByPeer
+	if p.isNeededByPeer = received.NeedsLink; p.isNeededByPeer {
+		p.peerIdleTicks = 0
+	}
 	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received)
 	p.clock.Store(p.detector.clock)
 	p.wentSilent = p.wentSilent && p.detector.silentTicks > 0
-	return hasChanged
+	return hasChanged || wasNeededByPeer != p.isNeededByPeer
 }
 
-func (p *peer) fillEcho(next *Heartbeat) {
+func (p *peer) fillEcho(next *Heartbeat) (isConnected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.detector.FillEcho(next)
+	return p.outbound[laneControl] != nil
 }
 
 func (p *peer) advanceTick() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wentSilent = p.wentSilent || p.detector.silentTicks == suspectAfterTicks && !slices.Contains(p.outbound[:], nil)
+	p.wentSilent = p.wentSilent || p.detector.silentTicks == p.detector.getSuspectTicks() && !slices.Contains(p.outbound[:], nil)
 	if shouldReconnect := p.detector.AdvanceTick(); !shouldReconnect {
 		return
 	}
@@ -100,10 +141,14 @@ func (p *peer) advanceTick() {
 	}
 }
 
-func (p *peer) estimateRoundTrip() time.Duration {
+// estimateRoundTrip also returns the part of it that is the distance between two domains.
+func (p *peer) estimateRoundTrip() (roundTrip, baseRoundTrip time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.detector.EstimateRoundTrip()
+	if p.role.isInOtherDomain {
+		baseRoundTrip = p.detector.getBaseRoundTrip()
+	}
+	return p.detector.EstimateRoundTrip(), baseRoundTrip
 }
 
 // measureLaneDelay returns the longest delay of a lane. Backfill may fill the bulk lane, so that counts only for a load probe.
@@ -122,10 +167,18 @@ func (p *peer) measureLaneDelay() (delay time.Duration) {
 	return delay
 }
 
-func (p *peer) getState() PeerState {
+// getLinkState counts a link that neither end needs as closed, although it lingers.
+func (p *peer) getLinkState(isNeeded bool) PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if !isNeeded && !p.isNeededByPeer {
+		return PeerState{Member: Member{Node: p.node}, IsClosed: true}
+	}
 	state := p.detector.GetState(!slices.Contains(p.outbound[:], nil))
 	state.Disconnects, state.WentSilent = p.disconnects, p.wentSilent
+	if state.Reachable {
+		p.connectingTicks = 0
+	}
+	state.IsConnecting = p.connectingTicks > 0
 	return state
 }

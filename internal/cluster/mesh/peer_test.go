@@ -19,13 +19,13 @@ func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
 	}
 	for tick := range reconnectAfterTicks {
 		p.receiveHeartbeat(0, self, remote, Heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
-		require.Equal(t, tick <= suspectAfterTicks, p.getState().Reachable, "tick %d", tick)
+		require.Equal(t, tick <= suspectAfterTicks, p.getLinkState(true).Reachable, "tick %d", tick)
 		require.Zero(t, closeCount)
 		p.advanceTick()
 	}
 	require.Equal(t, int(laneCount), closeCount)
 	p.receiveHeartbeat(0, self, remote, Heartbeat{EchoProcess: self, EchoSentAt: 101})
-	require.True(t, p.getState().Reachable)
+	require.True(t, p.getLinkState(true).Reachable)
 }
 
 func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {

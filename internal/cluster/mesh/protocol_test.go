@@ -11,7 +11,7 @@ import (
 
 func TestPeerWithAnotherProtocolVersionIsRefusedWithTheReason(t *testing.T) {
 	server := httptest.NewUnstartedServer(nil)
-	server.TLS = &tls.Config{NextProtos: []string{"fieldcam-mesh/1", "h2", "http/1.1"}}
+	server.TLS = &tls.Config{NextProtos: []string{"fieldcam-mesh/3", "h2", "http/1.1"}}
 	server.StartTLS()
 	defer server.Close()
 	address := server.Listener.Addr().String()

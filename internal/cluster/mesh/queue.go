@@ -39,6 +39,8 @@ type sendQueue struct {
 	usedBytes int
 	// output is nil while disconnected.
 	output *queueOutput
+	// isHolding is set while plaintext collects whole messages for the lane's first connection.
+	isHolding bool
 }
 
 // queueOutput is the connection of a sendQueue.
@@ -67,7 +69,7 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 		q.mutex.Unlock()
 		return false
 	}
-	previousBytes, startWrite := q.countQueuedBytesLocked(), q.output.startWrite
+	previousBytes, output := q.countQueuedBytesLocked(), q.output
 	q.plaintext = binary.BigEndian.AppendUint32(q.plaintext, uint32(kind)<<24|uint32(size))
 	for index, part := range parts {
 		// Headers alternate with payloads, which have left the CPU cache.
@@ -78,14 +80,16 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 	}
 	q.addUsedBytes(q.countQueuedBytesLocked() - previousBytes)
 	q.mutex.Unlock()
-	if previousBytes == 0 {
-		startWrite()
+	if previousBytes == 0 && output != nil {
+		output.startWrite()
 	}
 	return true
 }
 
 func (q *sendQueue) appendPart(part []byte) {
-	if len(part) >= minRecordBytes {
+	if q.isHolding {
+		q.plaintext = append(q.plaintext, part...)
+	} else if len(part) >= minRecordBytes {
 		q.flushPlaintext()
 		q.encryptBytes(part)
 	} else if q.plaintext = append(q.plaintext, part...); len(q.plaintext) >= minRecordBytes {
@@ -136,13 +140,26 @@ func (q *sendQueue) releaseBytes(count int) {
 	q.addUsedBytes(-count)
 }
 
-// setOutput discards the queued bytes. push accepts more unless output is nil.
-func (q *sendQueue) setOutput(output *queueOutput) {
+// startHolding makes push accept messages until the next setOutput.
+func (q *sendQueue) startHolding() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addUsedBytes(-q.countQueuedBytesLocked())
+	q.isHolding = true
+}
+
+// setOutput passes held messages to output, and discards all other queued bytes. push accepts more unless output is nil.
+func (q *sendQueue) setOutput(output *queueOutput) (wasAccepting bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	wasAccepting = q.output != nil || q.isHolding
+	previousBytes := q.countQueuedBytesLocked()
 	q.buffer.Reset()
-	q.plaintext, q.output = nil, output
+	if q.output = output; q.isHolding && output != nil {
+		q.flushPlaintext()
+	}
+	q.plaintext, q.isHolding = nil, false
+	q.addUsedBytes(q.countQueuedBytesLocked() - previousBytes)
+	return wasAccepting
 }
 
 func (q *sendQueue) readUsage() float64 {
@@ -156,7 +173,7 @@ func (q *sendQueue) computeUsage() float64 {
 	if q.lane == laneControl {
 		limit = MaxMessageSize
 	}
-	if q.output == nil || float64(q.usedBytes) >= limit {
+	if q.output == nil && !q.isHolding || float64(q.usedBytes) >= limit {
 		return 1
 	}
 	return float64(q.usedBytes) / limit

@@ -27,8 +27,12 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if p == nil || opening.To != m.config.Self.Node || opening.Lane >= laneCount {
 		return fmt.Errorf("preface %+v names an unknown node or lane", opening)
 	}
+	session := p.acceptInbound(opening.NeedsLink)
+	if session == nil {
+		return fmt.Errorf("preface %+v belongs to a closed link", opening)
+	}
 	socket := eventloop.FindConn(conn)
-	ctx, cancel := context.WithCancel(p.ctx)
+	ctx, cancel := context.WithCancel(session.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
 
@@ -39,7 +43,7 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	defer wait.Notify(m.changed)
 	defer p.countDisconnect()
 
-	decryptor, err := answerPreface(conn)
+	cipher, err := runHandshake(conn, false)
 	if err != nil {
 		return fmt.Errorf("answer preface: %w", err)
 	}
@@ -49,25 +53,18 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if err := socket.Attach(m.config.Loop, eventloop.BufferSize); err != nil {
 		return err
 	}
+	decryptor := &recordReader{cipher: cipher, readInPlace: socket.ReadInPlace}
 	return socket.RunReader(lanes[opening.Lane].readPhase, func() error {
 		return readMessages(decryptor, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
 	})
-}
-
-// answerPreface returns the reader of the lane's plaintext.
-func answerPreface(conn *tls.Conn) (io.Reader, error) {
-	if conn.ConnectionState().NegotiatedProtocol == protocolTLS {
-		_, err := conn.Write([]byte{0})
-		return conn, err
-	}
-	cipher, err := runHandshake(conn, false)
-	return &recordReader{cipher: cipher, readInPlace: eventloop.FindConn(conn).ReadInPlace}, err
 }
 
 func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) {
 	switch handler := m.handlers[kind].Load(); {
 	case kind == kindHeartbeat:
 		m.handleHeartbeat(p, from.Process, message)
+	case kind == kindNodeReport:
+		m.handleNodeReport(p, message)
 	case kind == kindLoadProbe:
 		p.queues[laneBulk].push(kindLoadProbeEcho, message)
 	case handler != nil:

@@ -35,8 +35,8 @@ type Health struct {
 	Stopping bool
 	// LacksQuorum is set while the node reaches no etcd member that has a leader.
 	LacksQuorum bool `cbor:",omitempty"`
-	// Degraded is set while the node is much slower than the rest. Each node computes it from all nodes' reports.
-	Degraded bool `cbor:"-"`
+	// Degraded is set while the node is much slower than the rest. Each node of its subcluster computes it from the others' reports.
+	Degraded bool `cbor:",omitempty"`
 }
 
 // IsWritable reports whether the node's store accepts frames.
@@ -50,11 +50,17 @@ type PeerState struct {
 	Reachable bool
 	// Health and Reaches are from the peer's latest heartbeat.
 	Health Health
-	// Reaches lists the nodes that the peer finds reachable, in rising order.
+	// Reaches lists the nodes that the peer finds reachable over permanent links, in rising order.
 	Reaches []NodeID
 	// Disconnects rises whenever messages to or from the peer may have been lost.
 	Disconnects uint64
-	// IsOutdated is set unless the peer's latest heartbeat shows that it knows this release's control records.
+	// IsConnecting is set from the opening of a link on demand until its first round trip, failure or timeout.
+	IsConnecting bool
+	// IsClosed tells an observer that the node has left its list.
+	IsClosed bool
+	// IsReported is set if the state comes from the voters.
+	IsReported bool
+	// IsOutdated is never set.
 	IsOutdated bool
 	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Observers get no call for it.
 	IsLate bool

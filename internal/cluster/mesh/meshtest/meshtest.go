@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/eventloop/eventlooptest"
@@ -29,9 +31,12 @@ type Cluster struct {
 	Meshes []*mesh.Mesh
 	// Loops has the event loop of each, which outlives a restart.
 	Loops []*eventloop.Loop
+	// Nodes is the node table. ApplyNodes passes a change to the meshes.
+	Nodes []control.NodeInfo
 	// Addresses are the meshes' listen addresses.
 	Addresses map[mesh.NodeID]string
 
+	linkIdleTimeout time.Duration
 	t               testing.TB
 	tls             *tls.Config
 	stops           []func()
@@ -43,7 +48,21 @@ type Cluster struct {
 // New starts nodeCount meshes and waits until all reach each other. They stop when the test ends.
 func New(t testing.TB, nodeCount int) *Cluster {
 	t.Helper()
+	return NewWithNodes(t, make([]control.NodeInfo, nodeCount))
+}
+
+// NewWithNodes is New for nodes with subclusters, domains and voters. It sets their IDs, and waits only for the permanent links.
+func NewWithNodes(t testing.TB, nodes []control.NodeInfo) *Cluster {
+	t.Helper()
+	return NewWithIdleTimeout(t, nodes, mesh.DefaultLinkIdleTimeout)
+}
+
+// NewWithIdleTimeout is NewWithNodes with another mesh.Config.LinkIdleTimeout.
+func NewWithIdleTimeout(t testing.TB, nodes []control.NodeInfo, linkIdleTimeout time.Duration) *Cluster {
+	t.Helper()
+	nodeCount := len(nodes)
 	c := &Cluster{
+		Nodes: slices.Clone(nodes), linkIdleTimeout: linkIdleTimeout,
 		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
 		heartbeatDelays: make([]atomic.Int64, nodeCount), isKnownToRun: make([]atomic.Bool, nodeCount),
@@ -52,7 +71,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 		c.Loops = append(c.Loops, eventlooptest.StartLoop(t))
 		c.start(index)
 	}
-	c.waitUntilConnected()
+	c.ApplyNodes()
 	return c
 }
 
@@ -70,7 +89,7 @@ func (c *Cluster) Stop(index int) {
 func (c *Cluster) Restart(index int) {
 	c.Stop(index)
 	c.start(index)
-	c.waitUntilConnected()
+	c.ApplyNodes()
 }
 
 // SetHealth sets what the mesh at index reports in its heartbeats.
@@ -98,7 +117,8 @@ func (c *Cluster) start(index int) {
 	c.isKnownToRun[index].Store(true)
 	m := mesh.New(mesh.Config{
 		Self: self, Loop: c.Loops[index], Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
-		GetHealth: func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
+		LinkIdleTimeout: c.linkIdleTimeout,
+		GetHealth:       func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
 		IsKnownToRun: func(node mesh.NodeID) bool { return int(node) <= len(c.isKnownToRun) && c.isKnownToRun[node-1].Load() },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -112,25 +132,41 @@ func (c *Cluster) start(index int) {
 	c.t.Cleanup(c.stops[index])
 }
 
-func (c *Cluster) waitUntilConnected() {
-	running := map[mesh.Member]*mesh.Mesh{}
+// ApplyNodes gives Nodes and Addresses to the running meshes, and waits until each has the right peers and reaches all others that run.
+func (c *Cluster) ApplyNodes() {
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		node.ID = mesh.NodeID(index + 1)
+		node.MeshAddress = c.Addresses[node.ID]
+	}
 	for index, m := range c.Meshes {
 		if c.stops[index] != nil {
-			m.SetAddresses(c.Addresses)
-			running[m.Self()] = m
+			m.SetNodes(c.Nodes)
 		}
 	}
 	require.Eventually(c.t, func() bool {
-		linkCount := 0
-		for _, m := range running {
-			for _, peer := range m.Peers() {
-				if peer.Reachable && running[peer.Member] != nil {
-					linkCount++
+		for index := range c.Meshes {
+			for peerIndex := range c.Meshes {
+				if index != peerIndex && c.stops[index] != nil && c.stops[peerIndex] != nil && !c.isConnected(index, peerIndex) {
+					return false
 				}
 			}
 		}
-		return linkCount == len(running)*(len(running)-1)
+		return true
 	}, 30*time.Second, 5*time.Millisecond, "meshes did not connect")
+}
+
+func (c *Cluster) isConnected(index, peerIndex int) bool {
+	m, node, peer := c.Meshes[index], c.Nodes[index], c.Nodes[peerIndex]
+	isLocal := node.Subcluster == peer.Subcluster
+	if _, isPeer := mesh.FindState(m.Peers(), peer.ID); isPeer != isLocal {
+		return false
+	}
+	state, isPermanent := m.GetNodeState(peer.ID), isLocal || node.Voter || peer.Voter
+	if !isPermanent && !slices.ContainsFunc(c.Nodes, func(voter control.NodeInfo) bool { return voter.Voter && c.stops[voter.ID-1] != nil }) {
+		return state.Member.Node == peer.ID && len(m.ListNodeStates()) == len(c.Nodes)-1
+	}
+	return state.Reachable && state.Member == c.Meshes[peerIndex].Self() && !(isPermanent && state.IsReported)
 }
 
 func newTLSConfig(t testing.TB) *tls.Config {
