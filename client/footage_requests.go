@@ -2,13 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
+
+	"example.com/fieldcam/client/apierror"
 )
 
-const footagePollInterval = 500 * time.Millisecond
+const footagePollInterval = 250 * time.Millisecond
 
 // FootageRequestState is the progress of a FootageRequest.
 type FootageRequestState string
@@ -20,6 +23,8 @@ const (
 	FootageUploading FootageRequestState = "uploading"
 	// FootageUnprioritized means that the camera's agent is too old to follow requests. It uploads its backlog in its own order.
 	FootageUnprioritized FootageRequestState = "unprioritized"
+	// FootageBlocked means that all that is left on the camera is withheld until a supervisor approves it, refused or unreadable.
+	FootageBlocked FootageRequestState = "blocked"
 	// FootageComplete means that the camera has no footage of the period left to upload. The timeline says what it had.
 	FootageComplete FootageRequestState = "complete"
 )
@@ -31,14 +36,15 @@ type FootageRequest struct {
 	Camera     CameraID `json:"camera_id"`
 	CameraName string   `json:"camera_name"`
 	TimeRange
-	// Origin is "request", "export" or "replay".
+	// Origin is "request", "export", "replay" or "alert".
 	Origin      string              `json:"origin"`
 	RequestedBy string              `json:"requested_by"`
 	RequestedAt Timestamp           `json:"requested_at"`
 	CompletedAt Timestamp           `json:"completed_at,omitzero"`
 	State       FootageRequestState `json:"state"`
-	// RemainingBytes is what the camera last reported of the period, and is absent until it has.
+	// RemainingBytes of TotalBytes is what the camera last reported of the period. Both are absent until it has.
 	RemainingBytes *int64 `json:"remaining_bytes,omitempty"`
+	TotalBytes     int64  `json:"total_bytes,omitempty"`
 	// RemainingSeconds includes the requests that the camera serves first. It is absent unless they are making progress.
 	RemainingSeconds *int64 `json:"remaining_s,omitempty"`
 }
@@ -46,6 +52,8 @@ type FootageRequest struct {
 // FootageRequestList is the response of ListFootageRequests.
 type FootageRequestList struct {
 	Requests []FootageRequest `json:"requests"`
+	// TotalCount includes the requests outside the page.
+	TotalCount int `json:"total_count"`
 }
 
 // RequestFootage makes a camera upload period before the rest of its backlog, under any policy. An End in the future is replaced
@@ -76,11 +84,12 @@ func (c *Client) CancelFootageRequest(ctx context.Context, camera CameraID, id u
 	return c.sendCommand(ctx, newRequest(http.MethodDelete, fmt.Sprintf("/cameras/%d/footage-requests/%d", camera, id), nil))
 }
 
-// WaitForFootage returns once request is complete. It passes each state before that to reportProgress, unless that is nil.
-func (c *Client) WaitForFootage(ctx context.Context, request FootageRequest, reportProgress func(FootageRequest)) (_ FootageRequest, err error) {
+// WaitForFootage returns once request is complete or blocked. It passes each state before that to reportProgress, unless that is nil.
+// It outlasts the failure of any nodes, so ctx should have a deadline or be canceled by the user.
+func (c *Client) WaitForFootage(ctx context.Context, request FootageRequest, reportProgress func(FootageRequest)) (FootageRequest, error) {
 	ticker := time.NewTicker(footagePollInterval)
 	defer ticker.Stop()
-	for err == nil && request.State != FootageComplete {
+	for request.State != FootageComplete && request.State != FootageBlocked {
 		if reportProgress != nil {
 			reportProgress(request)
 		}
@@ -88,8 +97,13 @@ func (c *Client) WaitForFootage(ctx context.Context, request FootageRequest, rep
 		case <-ctx.Done():
 			return request, ctx.Err()
 		case <-ticker.C:
-			request, err = c.GetFootageRequest(ctx, request.Camera, request.ID)
+		}
+		current, err := c.GetFootageRequest(ctx, request.Camera, request.ID)
+		if refusal, isRefusal := errors.AsType[*apierror.Error](err); isRefusal && refusal.Code != apierror.Unavailable {
+			return request, err
+		} else if err == nil {
+			request = current
 		}
 	}
-	return request, err
+	return request, nil
 }

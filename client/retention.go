@@ -14,7 +14,8 @@ type Group struct {
 	Name        string `json:"name"`
 	CameraCount int    `json:"camera_count"`
 	// RetentionSeconds is the age at which footage is deleted, or 0 if it never is.
-	RetentionSeconds int64 `json:"retention_s"`
+	RetentionSeconds int64               `json:"retention_s"`
+	Upload           UploadConfiguration `json:"upload"`
 }
 
 // GroupList is the response of ListGroups.

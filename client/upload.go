@@ -35,6 +35,12 @@ type UploadConfiguration struct {
 	Effective UploadSettings `json:"effective"`
 }
 
+// ParsedBudget is a budget that was typed as text.
+type ParsedBudget struct {
+	// Bytes is 0 for no limit.
+	Bytes int64 `json:"bytes"`
+}
+
 // SetGroupUpload replaces the upload settings of a group.
 func (c *Client) SetGroupUpload(ctx context.Context, group string, settings UploadSettings) error {
 	return c.sendCommand(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/upload", settings))

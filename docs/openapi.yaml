@@ -318,6 +318,54 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Remove an alert from every console.
       x-role: viewer
+  /api/v1/cameras/{id}/footage-requests:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/TimeRange"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FootageRequest"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Have a camera upload a period before the rest of its backlog.
+      x-role: viewer
+  /api/v1/cameras/{id}/footage-requests/{request}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/path.request"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Cancel a footage request. Another account's request needs a supervisor.
+      x-role: viewer
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/path.request"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FootageRequest"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Get the progress of a footage request.
+      x-role: viewer
   /api/v1/cameras/{id}/modems:
     get:
       parameters:
@@ -413,6 +461,37 @@ paths:
           $ref: "#/components/responses/Error"
       summary: List the saved and the missing ranges of a period.
       x-role: viewer
+  /api/v1/cameras/{id}/upload:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/UploadConfiguration"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Get a camera's override and the upload settings that apply to it.
+      x-role: viewer
+    put:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/UploadSettings"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Replace a camera's override of its group's upload settings.
+      x-role: administrator
   /api/v1/download-links:
     post:
       requestBody:
@@ -485,6 +564,23 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Return the public key that verifies exports.
       x-role: viewer
+  /api/v1/footage-requests:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.camera"
+        - $ref: "#/components/parameters/query.offset"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FootageRequestList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List footage requests with their progress, open ones first.
+      x-role: viewer
   /api/v1/groups:
     get:
       responses:
@@ -516,6 +612,23 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Set the retention period of a camera group.
+      x-role: administrator
+  /api/v1/groups/{group}/upload:
+    put:
+      parameters:
+        - $ref: "#/components/parameters/path.group"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/UploadSettings"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Replace a group's upload settings.
       x-role: administrator
   /api/v1/holds:
     get:
@@ -682,6 +795,21 @@ paths:
           $ref: "#/components/responses/Error"
       security: []
       summary: Redirect a browser to the single sign-on provider.
+  /api/v1/parse/budget:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.input"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ParsedBudget"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Read a data budget as a person typed it.
+      x-role: viewer
   /api/v1/parse/retention:
     get:
       parameters:
@@ -1081,6 +1209,13 @@ components:
       required: true
       schema:
         type: string
+    path.request:
+      description: A footage request ID.
+      in: path
+      name: request
+      required: true
+      schema:
+        type: integer
     query.action:
       description: Only this action, such as footage.export.
       in: query
@@ -2016,6 +2151,61 @@ components:
         - speed_mps
         - heading_degrees
       type: object
+    FootageRequest:
+      properties:
+        camera_id:
+          type: integer
+        camera_name:
+          type: string
+        completed_at:
+          format: date-time
+          type: string
+        end:
+          format: date-time
+          type: string
+        id:
+          type: integer
+        origin:
+          type: string
+        remaining_bytes:
+          type: integer
+        remaining_s:
+          type: integer
+        requested_at:
+          format: date-time
+          type: string
+        requested_by:
+          type: string
+        start:
+          format: date-time
+          type: string
+        state:
+          type: string
+        total_bytes:
+          type: integer
+      required:
+        - id
+        - camera_id
+        - camera_name
+        - start
+        - end
+        - origin
+        - requested_by
+        - requested_at
+        - state
+      type: object
+    FootageRequestList:
+      properties:
+        requests:
+          items:
+            $ref: "#/components/schemas/FootageRequest"
+          type: array
+        total_count:
+          type: integer
+      required:
+        - requests
+        - total_count
+      type: object
     Group:
       properties:
         camera_count:
@@ -2024,10 +2214,13 @@ components:
           type: string
         retention_s:
           type: integer
+        upload:
+          $ref: "#/components/schemas/UploadConfiguration"
       required:
         - name
         - camera_count
         - retention_s
+        - upload
       type: object
     GroupList:
       properties:
@@ -2519,6 +2712,13 @@ components:
         - used_bytes
         - free_bytes
       type: object
+    ParsedBudget:
+      properties:
+        bytes:
+          type: integer
+      required:
+        - bytes
+      type: object
     PasswordChange:
       properties:
         current_password:
@@ -2868,6 +3068,25 @@ components:
           type: string
       required:
         - time
+      type: object
+    UploadConfiguration:
+      properties:
+        effective:
+          $ref: "#/components/schemas/UploadSettings"
+        settings:
+          $ref: "#/components/schemas/UploadSettings"
+      required:
+        - settings
+        - effective
+      type: object
+    UploadSettings:
+      properties:
+        modem_budget_bytes:
+          type: integer
+        policy:
+          type: string
+        upload_within_s:
+          type: integer
       type: object
     User:
       properties:

@@ -46,6 +46,7 @@ func newExportCommand() *cobra.Command {
 	var (
 		request    client.ExportRequest
 		outputPath string
+		waits      bool
 	)
 	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a report and a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
 		runOnCameras(func(in invocation, ids []client.CameraID) error {
@@ -54,6 +55,11 @@ func newExportCommand() *cobra.Command {
 				return fmt.Errorf("--output %q: an export is a ZIP archive of MP4 files and their manifest; end the name in .zip", outputPath)
 			}
 			key, err := in.client.GetExportKey(in.ctx)
+			if err == nil && waits {
+				if err = checkFileAbsent(outputPath); err == nil {
+					_, err = requestFootage(in, ids, request.Period, true)
+				}
+			}
 			if err != nil {
 				return err
 			}
@@ -70,6 +76,7 @@ func newExportCommand() *cobra.Command {
 	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
 	command.Flags().BoolVar(&request.OmitAudio, "no-audio", false, "leave out the sound; the report and the manifest say so")
+	command.Flags().BoolVar(&waits, "wait", false, "first fetch what is still on the cameras, and wait for it")
 	command.Flags().StringVar(&request.Zone, "zone", "", "time `zone` of the report, such as America/Chicago (default the node's)")
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "new `file` to write, or - for standard output (default fieldcam-export-START.zip)")
 	return addPeriodFlags(command, &request.Period)

@@ -14,13 +14,14 @@ import (
 
 // Package recording, which defines the states, builds only on Linux.
 const (
-	stateSaved   = "saved"
-	stateLowRate = "low_rate"
+	stateSaved       = "saved"
+	stateLowRate     = "low_rate"
+	stateNotUploaded = "not_uploaded"
 )
 
 var stateLabels = map[string]string{
 	stateSaved:        "saved",
-	"not_uploaded":    "not uploaded yet",
+	stateNotUploaded:  "not uploaded yet",
 	"never_captured":  "not recorded",
 	"never_connected": "before its first connection",
 	stateLowRate:      "at the low rate only",
@@ -48,6 +49,9 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 		warning := describeMissingFootage(timeline)
 		if err != nil {
 			warning = fmt.Sprintf("may lack video: %v", err)
+		}
+		if slices.ContainsFunc(timeline.Ranges, func(part client.TimelineRange) bool { return part.State == stateNotUploaded }) {
+			warning += ". What is not uploaded has one copy, on the camera; `fieldcam footage list` shows its progress"
 		}
 		if warning != "" {
 			camera, _ := in.client.GetCamera(in.ctx, id) // Without it, the warning names the ID.

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/upload"
 )
 
 // lastChangeSchema has the request that last changed a key, under the name of that key. Unlike the key's own
@@ -75,8 +76,10 @@ func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op,
 	if len(events) == 0 {
 		return nil, nil
 	}
-	// The same holds for a new hold, and a released one never returns.
-	keys = slices.DeleteFunc(keys, func(key string) bool { return strings.HasPrefix(key, holdKeys) })
+	// The same holds for a new hold or footage request, and a removed one never returns.
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		return strings.HasPrefix(key, holdKeys) || strings.HasPrefix(key, upload.RequestKeyPrefix)
+	})
 	added, err := ch.claimKeys(ctx, keys)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/upload"
 )
 
 // The key prefixes of objects whose packages export none.
@@ -25,26 +26,30 @@ const (
 
 // keysByAction has the key prefix of the objects that each action changes. Its commits also write counters.
 var keysByAction = map[string]string{
-	"camera.add":        fleet.CameraKeyPrefix,
-	"camera.update":     fleet.CameraKeyPrefix,
-	"camera.delete":     fleet.CameraKeyPrefix,
-	"camera.rotate":     record.KeyPrefix,
-	"camera.revoke":     record.KeyPrefix,
-	"device.approve":    record.KeyPrefix,
-	"footage.approve":   record.KeyPrefix,
-	"hold.add":          holdKeys,
-	"hold.release":      holdKeys,
-	"retention.set":     retentionKeys,
-	"retention.confirm": control.RestoreSchema.Prefix,
-	"archive.compare":   archive.HeadKey,
-	"archive.take_over": archive.HeadKey,
-	"user.add":          userKeys,
-	"user.update":       userKeys,
-	"user.delete":       userKeys,
-	"token.create":      tokenKeys,
-	"token.revoke":      tokenKeys,
-	"node.drain":        control.NodeSchema.Prefix,
-	"node.remove":       control.NodeSchema.Prefix,
+	"camera.add":         fleet.CameraKeyPrefix,
+	"camera.update":      fleet.CameraKeyPrefix,
+	"camera.delete":      fleet.CameraKeyPrefix,
+	"camera.rotate":      record.KeyPrefix,
+	"camera.revoke":      record.KeyPrefix,
+	"device.approve":     record.KeyPrefix,
+	"footage.approve":    record.KeyPrefix,
+	requestFootageAction: upload.RequestKeyPrefix,
+	cancelRequestAction:  upload.RequestKeyPrefix,
+	groupUploadAction:    upload.GroupKeyPrefix,
+	cameraUploadAction:   upload.CameraKeyPrefix,
+	"hold.add":           holdKeys,
+	"hold.release":       holdKeys,
+	"retention.set":      retentionKeys,
+	"retention.confirm":  control.RestoreSchema.Prefix,
+	"archive.compare":    archive.HeadKey,
+	"archive.take_over":  archive.HeadKey,
+	"user.add":           userKeys,
+	"user.update":        userKeys,
+	"user.delete":        userKeys,
+	"token.create":       tokenKeys,
+	"token.revoke":       tokenKeys,
+	"node.drain":         control.NodeSchema.Prefix,
+	"node.remove":        control.NodeSchema.Prefix,
 }
 
 // findAction returns the action of op, which differs from the route's in the steps before a deletion and in an import.
@@ -85,7 +90,10 @@ func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) 
 		hold := s.findChangedHold(name, op)
 		event.Cameras = convertSlice(hold.Cameras, s.describePendingCamera)
 		event.Detail = fmt.Sprintf("hold %s, case %s, %s", name, hold.CaseNumber, formatPeriod(hold.TimeRange))
-	case retentionKeys:
+	case upload.CameraKeyPrefix, upload.RequestKeyPrefix:
+		id, _ := parseCameraID(name)
+		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
+	case retentionKeys, upload.GroupKeyPrefix:
 		event.Cameras, event.Detail = []pendingCamera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
 	case userKeys, tokenKeys:
 		event.Detail = name

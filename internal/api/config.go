@@ -30,6 +30,7 @@ import (
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/shortage/controller"
+	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -60,6 +61,7 @@ type Config struct {
 	Modems    *modemhistory.History
 	Ownership Ownership
 	Recording *recording.Service
+	Upload    *upload.Service
 	Directory Directory
 	// ListShortages returns the scopes in which uploads are limited.
 	ListShortages func() []controller.Shortage

@@ -49,6 +49,9 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 	keyBits := hashText(event.Actor+" "+event.Action+" "+cmp.Or(request.IdempotencyKey, rand.Text())) &^ contentMask
 	contentBits := hashText(request.Time.String()+" "+request.Text) & contentMask
 	event.Marker = audit.MarkerReference{Number: keyBits | contentBits, Time: cmp.Or(request.Time, event.Time)}
+	if request.Kind == media.MarkerAlert {
+		c.fetchAlertFootage(camera.ID, event.Marker.Time)
+	}
 
 	if request.IdempotencyKey == "" {
 		return describeMarker(audit.Marker{Added: event}), c.commitEvents(event)

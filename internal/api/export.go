@@ -56,6 +56,9 @@ func (s *Server) exportFootage(c *call) error {
 	if err := s.addExportEvents(c, &plan); err != nil {
 		return err
 	}
+	for _, camera := range plan.cameras {
+		c.fetchExportedFootage(camera.ID, plan.Range)
+	}
 	detail := formatPeriod(plan.Range)
 	if plan.CaseNumber != "" {
 		detail += ", case " + plan.CaseNumber

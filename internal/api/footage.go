@@ -62,7 +62,7 @@ func (s *Server) replayFootage(c *call) error {
 	defer endViewing()
 
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
-	hasFrame := false
+	hasFrame, hasFetched := false, false
 	var markers [media.SeriesCount]continuity.Marker
 	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period, series...) {
 		if err != nil && c.response.status == 0 {
@@ -74,6 +74,7 @@ func (s *Server) replayFootage(c *call) error {
 		if item.Gap == nil && !markers[item.Frame.Sequence.Series()].SelectFrame(&item.Frame, period.End) {
 			continue
 		}
+		hasFetched = hasFetched || item.Gap != nil && c.fetchReplayedFootage(camera.ID, period, *item.Gap)
 		if err := output.writeItem(item); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -22,32 +21,8 @@ import (
 // maxRetentionDays is 100 years.
 const maxRetentionDays = 36_525
 
-// listGroups returns the groups that have or had a camera, or have a retention period.
-func (s *Server) listGroups(c *call) (client.GroupList, error) {
-	cameraCounts, periods := s.Fleet.CountByGroup(), map[string]time.Duration{}
-	for name := range cameraCounts {
-		periods[name] = 0
-	}
-	for _, camera := range s.Fleet.ListCameras() {
-		for name := range camera.FormerGroups {
-			periods[name] = 0
-		}
-	}
-	for _, rule := range s.Recording.ListRetention() {
-		periods[rule.Group] = rule.Period
-	}
-	list := client.GroupList{Groups: []client.Group{}}
-	for _, name := range slices.Sorted(maps.Keys(periods)) {
-		if c.principal.CoversGroup(name) {
-			list.Groups = append(list.Groups,
-				client.Group{Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second)})
-		}
-	}
-	return list, nil
-}
-
 func (s *Server) setRetention(c *call, request client.RetentionRequest) (noContent, error) {
-	name, err := fleet.ParseGroup(c.request.PathValue("group"))
+	name, err := s.findPathGroup(c)
 	if err != nil {
 		return noContent{}, err
 	}
@@ -56,13 +31,6 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	}
 	if days := request.RetentionSeconds / int64(timetext.Day/time.Second); days > maxRetentionDays {
 		return noContent{}, apierror.Errorf(apierror.Invalid, "a retention of %d days is more than the limit of 100 years", days)
-	}
-	if err := s.Store.Sync(c.ctx); err != nil {
-		return noContent{}, err
-	}
-	list, _ := s.listGroups(c)
-	if !slices.ContainsFunc(list.Groups, func(group client.Group) bool { return group.Name == name }) {
-		return noContent{}, apierror.Errorf(apierror.NotFound, "group %q has no cameras or is outside your camera groups", name)
 	}
 	rule := recording.RetentionRule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
 	detail := "never delete footage"

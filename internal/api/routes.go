@@ -67,6 +67,14 @@ func (s *Server) listRoutes() []route {
 			"camera", "start", "end", "case_number", "omit_audio", "zone")},
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 
+		{"PUT /api/v1/groups/{group}/upload", administrator, commitAs(groupUploadAction, exchangeJSON(s.setGroupUpload))},
+		{"GET /api/v1/cameras/{id}/upload", viewer, serveJSON(s.getCameraUpload)},
+		{"PUT /api/v1/cameras/{id}/upload", administrator, commitAs(cameraUploadAction, exchangeJSON(s.setCameraUpload))},
+		{"GET /api/v1/footage-requests", viewer, serveJSON(s.listFootageRequests, "camera", "offset", "limit")},
+		{"POST /api/v1/cameras/{id}/footage-requests", viewer, commitAs(requestFootageAction, exchangeJSON(s.requestFootage))},
+		{"GET /api/v1/cameras/{id}/footage-requests/{request}", viewer, serveJSON(s.getFootageRequest)},
+		{"DELETE /api/v1/cameras/{id}/footage-requests/{request}", viewer, commitAs(cancelRequestAction, serveJSON(s.cancelFootageRequest))},
+
 		{"GET /api/v1/alerts", viewer, serveStream("application/x-ndjson", s.streamAlerts)},
 		{"GET /api/v1/events", viewer, serveOnIndexNode(serveJSON(s.searchIncidentLog,
 			"camera", "camera_name", "since", "until", "kind", "text", "before", "limit"))},
@@ -107,6 +115,7 @@ func (s *Server) listRoutes() []route {
 			"since", "until", "actor", "action", "camera_id", "camera_name", "text"))},
 
 		{"GET /api/v1/parse/time", viewer, serveJSON(s.parseTypedTime, "input", "zone", "is_start", "is_end", "period_start")},
+		{"GET /api/v1/parse/budget", viewer, serveJSON(parseTypedBudget, "input")},
 		{"GET /api/v1/parse/retention", viewer, serveJSON(parseTypedRetention, "input")},
 
 		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},

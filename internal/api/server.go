@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -52,6 +53,8 @@ type Server struct {
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service
 	revisions      revisionHistory
+	fetches        chan footageFetch
+	droppedFetches prometheus.Counter
 	// runningChanges has the ID of each change whose handler has not returned.
 	runningChanges sync.Map
 }
@@ -62,7 +65,8 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry)}
+	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry), fetches: make(chan footageFetch, maxQueuedFetches)}
+	s.droppedFetches = newDroppedFetchCounter(config.Registry)
 	s.largeBodySlots = semaphore.NewWeighted(int64(max(1, config.Settings.MemoryMiB/memoryMiBPerLargeBody)))
 	s.auth, err = auth.New(auth.Config{
 		Store:           config.Store,
@@ -138,6 +142,9 @@ func (s *Server) Run(ctx context.Context) error {
 	supervisor.Go(func() { s.auditPendingCommits(serving) })
 	supervisor.Go(func() { s.auditInterruptedExports(serving) })
 	supervisor.Go(func() { s.superviseViewings(serving) })
+	for range fetchWorkerCount {
+		supervisor.Go(func() { s.commitFetches(serving) })
+	}
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		s.shutDownHTTP()

@@ -41,6 +41,7 @@ func (n *node) buildAPI() error {
 		Modems:             n.buildModemHistory(),
 		Ownership:          n.ownership,
 		Recording:          n.recording,
+		Upload:             n.upload,
 		Directory:          n.directory,
 		ListShortages:      n.shortage.ListShortages,
 		Console:            web.Files,

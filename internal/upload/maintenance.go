@@ -2,7 +2,6 @@ package upload
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -37,10 +36,7 @@ func (s *Service) runMaintenance(ctx context.Context) {
 
 // listCompletions returns the writes that complete the uploaded requests of this node's cameras.
 func (s *Service) listCompletions() (ops []control.Op) {
-	s.mutex.Lock()
-	cameras := slices.Collect(maps.Keys(s.openCameras))
-	s.mutex.Unlock()
-	for _, camera := range cameras {
+	for _, camera := range s.listOpenCameras() {
 		row, _ := s.requests.Get(formatRowName(camera))
 		requests, now := slices.Clone(row.Value), s.config.Now()
 		for index, request := range requests {

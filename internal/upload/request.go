@@ -1,8 +1,10 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +23,9 @@ const (
 	MaxRequestLength = 7 * 24 * time.Hour
 	// MaxReplayLength is the part of a replay that it requests.
 	MaxReplayLength = 2 * time.Minute
+
+	// replayStep is how far a replay advances before it renews its request.
+	replayStep = 30 * time.Second
 
 	maxCompleteRequests = 16
 	// completeLifetime is how long a complete request stays listed, and replayLifetime how long that of a replay stays open.
@@ -42,6 +47,8 @@ const (
 	OriginDirect Origin = "request"
 	OriginExport Origin = "export"
 	OriginReplay Origin = "replay"
+	// OriginAlert is an alert that was not raised on the vehicle, whose agent uploads the preceding footage by itself.
+	OriginAlert Origin = "alert"
 )
 
 // Request asks a camera to upload a period before the rest of its backlog.
@@ -89,10 +96,38 @@ func (s *Service) ListRequestedCameras() (cameras []media.CameraID) {
 	return cameras
 }
 
-// SumOpenRequests returns the total length of the open direct requests of user, on all cameras.
-func (s *Service) SumOpenRequests(user string) (total time.Duration) {
-	for _, row := range s.requests.Rows() {
-		for _, request := range row.Value {
+// GetRequest returns one of the requests of camera. It needs a quorum only for a request that this node does not know.
+func (s *Service) GetRequest(ctx context.Context, camera media.CameraID, id RequestID) (Request, error) {
+	requests := s.listStoredRequests(camera)
+	index, err := findRequest(requests, camera, id)
+	if err != nil {
+		if err := s.config.Store.Sync(ctx); err != nil {
+			return Request{}, err
+		}
+		requests = s.listStoredRequests(camera)
+		if index, err = findRequest(requests, camera, id); err != nil {
+			return Request{}, err
+		}
+	}
+	return requests[index], nil
+}
+
+func findRequest(requests []Request, camera media.CameraID, id RequestID) (index int, err error) {
+	if index = slices.IndexFunc(requests, func(request Request) bool { return request.ID == id }); index < 0 {
+		err = apierror.Errorf(apierror.NotFound, "camera %d has no footage request %d; it was canceled or replaced, or completed over an hour ago", camera, id)
+	}
+	return index, err
+}
+
+// CompareRequests orders open requests before complete ones, and then newer before older ones.
+func CompareRequests(a, b Request) int {
+	return cmp.Or(cmp.Compare(min(a.CompletedAt, 1), min(b.CompletedAt, 1)), cmp.Compare(b.RequestedAt, a.RequestedAt), cmp.Compare(a.ID, b.ID))
+}
+
+// sumOpenRequests returns the total length of the open direct requests of user, on all cameras.
+func (s *Service) sumOpenRequests(user string) (total time.Duration) {
+	for _, camera := range s.listOpenCameras() {
+		for _, request := range s.listStoredRequests(camera) {
 			if request.IsOpen() && request.Origin == OriginDirect && request.RequestedBy == user {
 				total += request.End.Sub(request.Start)
 			}
@@ -101,10 +136,11 @@ func (s *Service) SumOpenRequests(user string) (total time.Duration) {
 	return total
 }
 
-// AddRequest stores request, for which it chooses ID and RequestedAt, and whose End it limits to the present. If an open request
-// makes it redundant, it returns that one, and isNew is false. So a repeated call has no further effect.
-func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request Request) (result Request, isNew bool, err error) {
-	request.ID, request.RequestedAt = rand.Uint32N(1<<31-1)+1, s.config.Now()
+// AddRequest stores request, for which it chooses ID and RequestedAt, and whose End it limits to the present. If another request
+// makes it redundant, it returns that one, and isNew is false. So a repeated call has no further effect. maxTotal, unless it is 0,
+// limits the length of the user's open direct requests.
+func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request Request, maxTotal time.Duration) (result Request, isNew bool, err error) {
+	request.ID, request.RequestedAt = rand.Uint32N(math.MaxInt32)+1, s.config.Now()
 	if request.Start >= request.RequestedAt {
 		return Request{}, false, apierror.Errorf(apierror.Invalid, "start %s is in the future", request.Start)
 	}
@@ -112,10 +148,20 @@ func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request
 		return Request{}, false, apierror.Errorf(apierror.Invalid, "the period from %s to %s is longer than the limit of %.0f days",
 			request.Start, request.End, MaxRequestLength.Hours()/24)
 	}
+	// A player repeats its request every few seconds, which must not cost a consensus round.
+	if cached := s.listStoredRequests(camera); request.Origin == OriginReplay {
+		if index := slices.IndexFunc(cached, request.isServedBy); index >= 0 {
+			return cached[index], false, nil
+		}
+	}
 	err = s.modifyRequests(ctx, camera, func(requests []Request) ([]Request, error) {
 		if index := slices.IndexFunc(requests, request.isServedBy); index >= 0 {
 			result = requests[index]
 			return nil, errUnchanged
+		}
+		if length := request.End.Sub(request.Start); maxTotal > 0 && s.sumOpenRequests(request.RequestedBy)+length > maxTotal {
+			return nil, apierror.Errorf(apierror.Forbidden, "your role may have open requests for %.0f minutes of footage in all, which %v more would exceed; "+
+				"request less, cancel a request, or ask a supervisor", maxTotal.Minutes(), length.Round(time.Second))
 		}
 		result = request
 		return appendRequest(requests, request)
@@ -123,13 +169,19 @@ func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request
 	return result, err == nil && result.ID == request.ID, err
 }
 
-// isServedBy reports whether other is an open request of the same user that fetches the period of r as soon and as surely.
+// isServedBy reports whether other is a request of the same user and origin that fetches the period of r about as soon.
+// A period is fetched from its start, so a short one does not wait within a long one.
 func (r Request) isServedBy(other Request) bool {
-	if !other.IsOpen() || other.RequestedBy != r.RequestedBy || other.Origin != r.Origin {
+	switch {
+	case other.RequestedBy != r.RequestedBy || other.Origin != r.Origin:
 		return false
+	case r.Origin != OriginReplay:
+		return other.IsOpen() && other.Start == r.Start && other.End >= r.End
+	default:
+		// A player asks again and again for a gap that the camera cannot fill, so a request that has just completed serves it too.
+		isCurrent := other.IsOpen() || r.RequestedAt.Sub(other.CompletedAt) < replayStep
+		return isCurrent && other.Start <= r.Start && r.Start.Sub(other.Start) < replayStep && r.End.Sub(other.End) < min(replayStep, other.End.Sub(r.Start))
 	}
-	// A period is fetched from its start, so a short one does not wait within a long one.
-	return other.Start == r.Start && other.End >= r.End
 }
 
 // appendRequest lets a user's replay replace that user's earlier one, so that scrubbing fetches only where it stops.
@@ -167,9 +219,9 @@ func dropOldest(requests []Request, matches func(Request) bool, maxCount int) []
 // CancelRequest removes a request if authorize returns nil for it. What has been uploaded stays.
 func (s *Service) CancelRequest(ctx context.Context, camera media.CameraID, id RequestID, authorize func(Request) error) (canceled Request, err error) {
 	err = s.modifyRequests(ctx, camera, func(requests []Request) ([]Request, error) {
-		index := slices.IndexFunc(requests, func(request Request) bool { return request.ID == id })
-		if index < 0 {
-			return nil, apierror.Errorf(apierror.NotFound, "camera %d has no footage request %d", camera, id)
+		index, err := findRequest(requests, camera, id)
+		if err != nil {
+			return nil, err
 		}
 		canceled = requests[index]
 		return slices.Delete(requests, index, index+1), authorize(canceled)

@@ -98,6 +98,12 @@ func (s *Service) applyRequests(changes []control.Change[[]Request]) {
 	}
 }
 
+func (s *Service) listOpenCameras() []media.CameraID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.openCameras))
+}
+
 // MarkChanged makes Run report cameras, such as those that may have moved to another group.
 func (s *Service) MarkChanged(cameras ...media.CameraID) {
 	s.mutex.Lock()

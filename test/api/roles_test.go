@@ -41,6 +41,7 @@ var routeCases = []struct {
 	{"GET /metrics", "", viewer, 200, 200},
 	{"GET /api/v1/alarms", "", viewer, 200, 200},
 	{"GET /api/v1/parse/time", "?input=9am&zone=America/Chicago", viewer, 200, 200},
+	{"GET /api/v1/parse/budget", "?input=50GB", viewer, 200, 200},
 	{"GET /api/v1/parse/retention", "?input=2w", viewer, 200, 200},
 	{"GET /api/v1/cameras/{id}/modems", "", viewer, 200, 404},
 	{"GET /api/v1/modem-usage", "", viewer, 200, 200},
@@ -69,6 +70,11 @@ var routeCases = []struct {
 	{"GET /api/v1/map/places", "?address=Main", viewer, 404, 404},
 	{"GET /api/v1/positions", "", viewer, 200, 200},
 	{"GET /api/v1/positions/search", "?bbox=0,0,1,1&PERIOD", viewer, 200, 200},
+	{"GET /api/v1/cameras/{id}/upload", "", viewer, 200, 404},
+	{"POST /api/v1/cameras/{id}/footage-requests", ` {"start":"2020-01-01T00:00:00Z","end":"2020-01-01T00:01:00Z"}`, viewer, 200, 404},
+	{"GET /api/v1/footage-requests", "?camera=1", viewer, 200, 404},
+	{"GET /api/v1/cameras/{id}/footage-requests/{request}", "", viewer, 404, 404},    // There is no such request.
+	{"DELETE /api/v1/cameras/{id}/footage-requests/{request}", "", viewer, 404, 404}, // There is no such request.
 	{"GET /api/v1/export-key", "", viewer, 200, 200},
 
 	{"GET /api/v1/export", "?camera=1&PERIOD", supervisor, 200, 404},
@@ -88,6 +94,8 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", `?confirm_deletion=true {"retention_s":86400}`, administrator, 204, 404},
+	{"PUT /api/v1/groups/{group}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
+	{"PUT /api/v1/cameras/{id}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
 	{"POST /api/v1/archive/compare", "", administrator, 400, 403},   // There is no archive.
 	{"POST /api/v1/archive/take-over", "", administrator, 409, 403}, // It is not confirmed.
 	{"POST /api/v1/users", ` {"name":"new","role":"viewer","groups":["*"],"password":"PASSWORD"}`, administrator, 200, 403},
@@ -147,7 +155,7 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		alert, err := f.admin.AddEvent(t.Context(), 1, client.NewEvent{Kind: client.EventAlert})
 		require.NoError(t, err)
 		values := strings.NewReplacer("{event}", alert.ID,
-			"{id}", "1", "{hold}", hold.ID, "{group}", "patrol", "{account}", "target", "{profile}", "heap",
+			"{id}", "1", "{hold}", hold.ID, "{request}", "0", "{group}", "patrol", "{account}", "target", "{profile}", "heap",
 			"{node}", f.Nodes()[2].Name, "PASSWORD", testPassword, "PERIOD", "start="+period.Start.String()+"&end="+period.End.String())
 
 		for _, route := range routeCases {

@@ -201,7 +201,7 @@ test("a replay does not report a gap in the stored sound while it plays the live
   const waitForDetail = (text) => page.locator(".tile").getByText(text, { exact: true }).waitFor();
   await waitForDetail("1× speed");
   await page.evaluate(() => (window.isAudioSilent = true));
-  await waitForDetail("No sound: Still uploading · 1× speed");
+  await waitForDetail("No sound: Not uploaded yet · 1× speed");
   await page.evaluate(() => (window.isAudioSilent = false));
   await waitForDetail("1× speed");
 });

@@ -37,7 +37,7 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
   const pausedTile = new Tile(await openTestPage(t, browser), 1);
   const openOutage = async () => {
     await pausedTile.page.goto(`${cluster.addresses[0]}/?cameras=1&time=${new Date(outageTime).toISOString()}&paused`);
-    await pausedTile.locator.getByText("Still uploading").waitFor();
+    await pausedTile.locator.getByText("Not uploaded yet").waitFor();
   };
   await signInWithLink(pausedTile.page, cluster);
   await openOutage();

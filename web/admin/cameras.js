@@ -1,6 +1,6 @@
 import { CAMERA_STATES, describeState, isConnected } from "../console/camera-state.js";
-import { createElement } from "../lib/dom.js";
-import { formatBytes } from "../lib/format.js";
+import { createElement, showToast } from "../lib/dom.js";
+import { formatBytes, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm,
   openRotateForm } from "./camera-forms.js";
@@ -10,6 +10,7 @@ import {
 } from "./elements.js";
 import { restoreFilters } from "./filters.js";
 import { createField, createSelect } from "./forms.js";
+import { openCameraUploadForm } from "./upload-forms.js";
 
 /**
  * @typedef {object} Camera
@@ -99,6 +100,7 @@ export function createCamerasPage({ isAdministrator }) {
       !isRevoked && camera.provisional_devices && createButton("Approve device", () => openDeviceApproval(camera, refresh), "primary"),
       !isRevoked && camera.withheld && createButton("Approve footage", () => openFootageApproval(camera, refresh), "primary"),
       isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
+      isAdministrator && createButton("Upload", () => openCameraUploadForm(camera, refresh).catch((error) => showToast(formatError(error)))),
       isAdministrator && createButton("New key", () => openRotateForm(camera, refresh)),
       !isRevoked && createButton("Revoke", () => openRevokeForm(camera, refresh), "danger"),
       isRevoked && isAdministrator && createButton("Delete", () => openDeleteForm(camera, refresh), "danger"));

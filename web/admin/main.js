@@ -9,6 +9,7 @@ import { createIncidentsPage } from "./incidents.js";
 import { createModemsPage } from "./modems.js";
 import { createRetentionPage } from "./retention.js";
 import { createTokensPage } from "./tokens.js";
+import { createUploadsPage } from "./uploads.js";
 import { createUsersPage } from "./users.js";
 
 /**
@@ -29,6 +30,7 @@ const PAGES = [
   { id: "tokens", title: "API tokens", role: "administrator", createPage: createTokensPage },
   { id: "audit", title: "Audit log", role: "administrator", createPage: createAuditPage },
   { id: "cluster", title: "Cluster", role: "viewer", createPage: createClusterPage },
+  { id: "uploads", title: "Uploads", role: "viewer", createPage: createUploadsPage },
   { id: "modems", title: "Modems", role: "viewer", createPage: createModemsPage },
   { id: "account", title: "Your account", role: "viewer", createPage: createAccountPage },
 ];

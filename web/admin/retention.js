@@ -44,7 +44,7 @@ function openResumeForm(reason, onChange) {
  * @param {number} seconds
  * @param {(count: number, unit: string) => string} format
  */
-function formatPeriod(seconds, format = formatCount) {
+export function formatPeriod(seconds, format = formatCount) {
   const [unit, length] = SECONDS_BY_UNIT.find(([, size]) => seconds >= size && (10 * seconds) % size === 0) ?? ["second", 1];
   return format(seconds / length, unit);
 }

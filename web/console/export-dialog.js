@@ -2,6 +2,7 @@ import { setCameraName } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, openDialog, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
+import { describeProgress, requestFootage, waitForFootage } from "../lib/footage-requests.js";
 import { formatBytes, formatError } from "../lib/format.js";
 import { describeMissingVideo } from "../lib/missing-video.js";
 import { requestJSON } from "../lib/request.js";
@@ -23,6 +24,7 @@ export function openExportDialog(cameras, initialRange) {
   const errorText = createElement("p", { className: "error", role: "alert" });
   const missingList = createElement("div", { className: "missing-video", role: "status", hidden: true });
   const submitButton = createElement("button", { className: "primary" }, "Download");
+  const waitButton = createElement("button", { hidden: true }, "Fetch and download");
   const form = createElement("form", { className: "stack" },
     createElement("fieldset", { className: "columns" }, createElement("legend", {}, "Cameras"),
       ...checkboxes.map((checkbox, index) => createElement("label", { className: "inline" },
@@ -34,25 +36,43 @@ export function openExportDialog(cameras, initialRange) {
     createElement("label", { className: "inline" }, includeAudio, "Include sound"),
     createHandoverHelp(),
     missingList, errorText,
-    createElement("div", { className: "actions" }, createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), submitButton));
+    createElement("div", { className: "actions" }, createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), submitButton, waitButton));
   /** @type {HTMLDialogElement} */
   const dialog = openDialog("Export video", form);
+
+  /** Ends the wait for footage, whose period or cameras may no longer be those of the form. The requests stay open. */
+  let waiting = new AbortController();
+  dialog.addEventListener("close", () => waiting.abort());
 
   /** Shows what is missing, and reports whether the user has already seen that for this request. */
   const confirmMissingVideo = async (/** @type {number[]} */ cameraIds, /** @type {TimeRange} */ range) => {
     if (!missingList.hidden) return true;
-    const sentences = await describeMissingVideo(cameras.filter(({ id }) => cameraIds.includes(id)), range);
-    showMissingVideo(sentences);
+    let isOnCamera = false;
+    const sentences = await describeMissingVideo(cameras.filter(({ id }) => cameraIds.includes(id)), range, () => (isOnCamera = true));
+    showMissingVideo(sentences, isOnCamera);
     return sentences.length === 0;
   };
+  /** Has the cameras upload range, and shows the progress until they have. */
+  const fetchMissingVideo = async (/** @type {number[]} */ cameraIds, /** @type {TimeRange} */ range) => {
+    const { signal } = waiting = new AbortController();
+    const requests = await Promise.all(cameraIds.map((id) => requestFootage(id, Object.fromEntries(encodeRange(range)))));
+    await waitForFootage(requests, (current) => {
+      if (!signal.aborted) showMissingVideo(current.map((request) => `${request.camera_name}: ${describeProgress(request)}`));
+    }, signal).finally(() => showMissingVideo([]));
+    signal.throwIfAborted();
+  };
   /** @param {string[]} sentences */
-  const showMissingVideo = (sentences) => {
+  const showMissingVideo = (sentences, isOnCamera = false) => {
+    waitButton.hidden = !isOnCamera;
     missingList.replaceChildren(...sentences.map((sentence) => createElement("p", {}, sentence)));
     missingList.hidden = sentences.length === 0;
     submitButton.textContent = missingList.hidden ? "Download" : "Download anyway";
   };
-  form.oninput = () => showMissingVideo([]);
-  const submitExport = async () => {
+  form.oninput = () => {
+    waiting.abort();
+    showMissingVideo([]);
+  };
+  const submitExport = async (/** @type {boolean} */ waits) => {
     const range = parseRange(await parsePeriodInputs(start, end));
     if (!(range.start < range.end)) throw new Error("The end must be after the start.");
     if (range.start > getClusterTime()) throw new Error("The start is in the future.");
@@ -63,15 +83,17 @@ export function openExportDialog(cameras, initialRange) {
     query.set("zone", TIME_ZONE);
     if (!includeAudio.checked) query.set("omit_audio", "true");
     if (caseNumber.value.trim()) query.set("case_number", caseNumber.value.trim());
+    if (waits) await fetchMissingVideo(cameraIds, range);
     if (!await confirmMissingVideo(cameraIds, range) || !dialog.open) return;
     await downloadExport(query);
     dialog.close();
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
-    submitButton.disabled = true;
-    errorText.textContent = await submitExport().then(() => "", formatError);
-    submitButton.disabled = false;
+    submitButton.disabled = waitButton.disabled = true;
+    errorText.textContent = await submitExport(event.submitter === waitButton)
+      .then(() => "", (error) => (error === waiting.signal.reason ? "" : formatError(error)));
+    submitButton.disabled = waitButton.disabled = false;
     submitButton.focus();
   };
 }

@@ -12,7 +12,7 @@
 export const RECORDING_STATE_LABELS = {
   saved: "Saved",
   low_rate: "Low quality only",
-  not_uploaded: "Still uploading",
+  not_uploaded: "Not uploaded yet",
   never_captured: "Not recorded",
   never_connected: "Never connected",
   lost: "Lost",

@@ -5,10 +5,12 @@ import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatDuration, formatError, formatTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
+import { COMMIT_MARGIN_MS } from "../stream/replay-reader.js";
 import { describeCause } from "./camera-state.js";
 import { RECORDING_STATE_LABELS } from "./feeds.js";
 import { blurAfterMouseChoice, blurAfterMouseClick } from "./keyboard.js";
 import { listTicks, SCALES } from "./timeline-axis.js";
+import { describeUpload } from "./upload-note.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
 
@@ -23,6 +25,7 @@ const DRAG_THRESHOLD = 5;
 const LIVE_PLAYHEAD_SHARE = 0.9;
 const REPLAY_PLAYHEAD_SHARE = 0.5;
 const KEY_STEPS_PER_DURATION = 24;
+const MISSING_STATES = ["not_uploaded", "low_rate"];
 const HINT = "Click to replay. Drag to select a range to export.";
 
 /** The selected camera's recording over time. */
@@ -39,6 +42,7 @@ export class Timeline {
   #dragStart;
   #title = createElement("strong");
   #hint = createElement("span", { className: "timeline-hint truncate muted" }, HINT);
+  #uploadNote = createElement("span", { className: "timeline-upload truncate", role: "status" });
   #legend = createElement("div", { className: "timeline-legend" });
   #ranges = createElement("div", { className: "timeline-ranges" });
   #selectionBox = createElement("div", { className: "timeline-selection", hidden: true });
@@ -63,7 +67,7 @@ export class Timeline {
   constructor(model) {
     this.#model = model;
     this.element = createElement("div", { className: "timeline" },
-      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, this.#legend, this.#scale),
+      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, this.#uploadNote, this.#legend, this.#scale),
       this.#events, this.#track, this.#axis);
     this.#scale.onchange = () => this.#moveVisibleRange();
     blurAfterMouseChoice(this.#scale);
@@ -78,6 +82,7 @@ export class Timeline {
     const hasCameraChanged = this.#cameraId !== layout.selectedId;
     this.#cameraId = layout.selectedId;
     if (hasCameraChanged) this.#recording = [];
+    if (hasCameraChanged) this.#showUploadNote("");
     // The range stays while the pointer is down, so that a drag means the times that the user saw.
     if (!this.#dragStart && (time < this.#visible.start || time > this.#visible.end)) this.#moveVisibleRange();
     else if (hasCameraChanged) this.restartPolling();
@@ -112,11 +117,18 @@ export class Timeline {
       this.#recording = ranges.map(parseRange);
       this.#renderRecording();
       this.#renderEvents((await requestJSON("GET", `/cameras/${this.#cameraId}/events?${query}`, undefined, signal)).events);
+      const isUploaded = !this.#recording.some((range) => MISSING_STATES.includes(range.state) && range.start < getClusterTime() - COMMIT_MARGIN_MS);
+      this.#showUploadNote(isUploaded ? "" : await describeUpload(this.#cameraId, this.#model.directory.getCamera(this.#cameraId), signal));
     }, {
       signal,
       getIntervalMs: () => Math.min(Math.max((end - start) / POLLS_PER_DURATION, MIN_POLL_INTERVAL_MS), MAX_POLL_INTERVAL_MS),
       onError: (error) => this.#ranges.replaceChildren(createElement("p", { className: "error truncate" }, formatError(error))),
     });
+  }
+
+  /** @param {string} text */
+  #showUploadNote(text) {
+    setText(this.#uploadNote, this.#uploadNote.title = text);
   }
 
   #renderRecording() {

@@ -24,24 +24,27 @@ const STATE_LABELS = {
  * Returns a sentence for each camera whose video or audio of range is not all saved.
  * @param {{id: number, name: string}[]} cameras
  * @param {import("./time-range.js").TimeRange} range
+ * @param {() => void} [onNotUploaded] Is called if a camera may still have some of it.
  */
-export async function describeMissingVideo(cameras, range) {
+export async function describeMissingVideo(cameras, range, onNotUploaded) {
   const past = { start: range.start, end: Math.min(range.end, getClusterTime()) };
   if (past.start >= past.end) return [];
   const query = `${encodeRange(past)}&tracks=${Object.keys(TRACK_LABELS).join()}`;
   const sentences = await Promise.all(cameras.map(({ id, name }) => requestJSON("GET", `/cameras/${id}/timeline?${query}`)
-    .then((timeline) => describeTimeline(name, timeline), (error) => `${name} may lack video: ${formatError(error)}`)));
+    .then((timeline) => describeTimeline(name, timeline, onNotUploaded), (error) => `${name} may lack video: ${formatError(error)}`)));
   return sentences.filter(Boolean);
 }
 
 /**
  * @param {string} name
  * @param {{ranges: Record<"start" | "end" | "state", string>[], track_gaps?: Gap[]}} timeline
+ * @param {() => void} [onNotUploaded]
  */
-function describeTimeline(name, { ranges, track_gaps: trackGaps = [] }) {
+function describeTimeline(name, { ranges, track_gaps: trackGaps = [] }, onNotUploaded) {
   const hasVideo = ranges.some(({ state }) => state === "saved" || state === "low_rate");
   const videoGaps = ranges.filter(({ state }) => state !== "saved").map((range) => ({ ...range, reason: range.state, track: "video" }));
   const gaps = [...videoGaps, ...trackGaps];
+  if (gaps.some(({ reason }) => reason === "not_uploaded" || reason === "low_rate")) onNotUploaded?.();
   const clauses = [...new Set(gaps.map(({ track }) => track))].map((track) => {
     const summary = track === "video" && !hasVideo ? "has no video in this period" : `is missing ${TRACK_LABELS[track] ?? track}`;
     return `${summary}: ${formatGapDurations(gaps.filter((gap) => gap.track === track))}`;

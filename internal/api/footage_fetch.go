@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/upload"
+)
+
+const (
+	// inTransitAge is the age up to which missing footage of a camera that uploads continuously is just on its way.
+	inTransitAge = 10 * time.Second
+	// playerFetchLength is what a player requests from its position on. It reads only seconds ahead, which would not keep the link busy.
+	playerFetchLength = time.Minute
+	// alertLeadTime is also what an agent uploads before an alert of its own.
+	alertLeadTime    = 2 * time.Minute
+	maxQueuedFetches = 1024
+	fetchWorkerCount = 8
+)
+
+// footageFetch is the request that a replay or an export makes for footage that it lacks.
+type footageFetch struct {
+	camera media.CameraID
+	upload.Request
+}
+
+func newDroppedFetchCounter(registerer prometheus.Registerer) prometheus.Counter {
+	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+		Name: "fieldcam_api_dropped_footage_fetches_total", Help: "Footage requests of replays and exports that could not be stored.",
+	})
+}
+
+// mayBeOnCamera reports whether a request could make the camera fill gap sooner.
+func (s *Server) mayBeOnCamera(camera media.CameraID, gap recording.Interval) bool {
+	if gap.State != recording.StateNotUploaded && gap.State != recording.StateLowRate {
+		return false
+	}
+	age := s.getClusterTime().Sub(gap.Start)
+	return age > inTransitAge || age > 0 && s.Upload.GetPolicy(camera).OnDemand
+}
+
+// fetchReplayedFootage requests the start of what a replay of period lacks from gap on. It reports whether gap needed that.
+func (c *call) fetchReplayedFootage(camera media.CameraID, period media.TimeRange, gap recording.Interval) bool {
+	if !c.server.mayBeOnCamera(camera, gap) {
+		return false
+	}
+	times := media.TimeRange{Start: gap.Start, End: min(period.End, gap.Start.Add(upload.MaxReplayLength))}
+	if c.readAcceptParameter("player") != "" {
+		times.End = max(times.End, gap.Start.Add(playerFetchLength))
+	}
+	c.queueFetch(camera, times, upload.OriginReplay)
+	return true
+}
+
+// fetchExportedFootage requests what an export of period lacks, so that the next export has it.
+func (c *call) fetchExportedFootage(camera media.CameraID, period media.TimeRange) {
+	s := c.server
+	timeline, gaps, err := s.Recording.DescribeTracks(c.ctx, camera, period, media.SeriesMain, media.SeriesAudio)
+	if err != nil {
+		return // The export reports the same failure.
+	}
+	for _, gap := range gaps {
+		timeline = append(timeline, gap.Interval)
+	}
+	if timeline = slices.DeleteFunc(timeline, func(gap recording.Interval) bool { return !s.mayBeOnCamera(camera, gap) }); len(timeline) == 0 {
+		return
+	}
+	times := timeline[0].TimeRange
+	for _, gap := range timeline {
+		times = media.TimeRange{Start: min(times.Start, gap.Start), End: max(times.End, gap.End)}
+	}
+	times.End = min(times.End, times.Start.Add(upload.MaxRequestLength))
+	c.queueFetch(camera, times, upload.OriginExport)
+}
+
+// fetchAlertFootage requests the time before an alert that the caller has raised, if the camera may be deferring it.
+func (c *call) fetchAlertFootage(camera media.CameraID, alertTime media.Timestamp) {
+	if policy := c.server.Upload.GetPolicy(camera); policy.OnDemand || policy.ModemBudgetBytes > 0 {
+		c.queueFetch(camera, media.TimeRange{Start: alertTime.Add(-alertLeadTime), End: alertTime.Add(inTransitAge)}, upload.OriginAlert)
+	}
+}
+
+// queueFetch never waits, because footage must replay without a quorum. A player repeats a fetch that was dropped.
+func (c *call) queueFetch(camera media.CameraID, times media.TimeRange, origin upload.Origin) {
+	select {
+	case c.server.fetches <- footageFetch{camera, upload.Request{TimeRange: times, Origin: origin, RequestedBy: c.principal.Name}}:
+	default:
+		c.server.droppedFetches.Inc()
+	}
+}
+
+// commitFetches stores the queued requests until ctx ends. The audit log has the replay or export that made each.
+func (s *Server) commitFetches(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case fetch := <-s.fetches:
+			if _, _, err := s.Upload.AddRequest(ctx, fetch.camera, fetch.Request, 0); err != nil && ctx.Err() == nil {
+				s.droppedFetches.Inc()
+				s.Logger.Debug("cannot request footage that is still on the camera", "camera", fetch.camera, "error", err)
+			}
+		}
+	}
+}
