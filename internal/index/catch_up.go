@@ -68,8 +68,11 @@ func (s *Stream) IsMerged() bool { return s.mergeState.Load() == mergeComplete }
 // had at the call, and otherwise fails with ErrMerging. It returns the nodes that are unreachable or did not answer:
 // the Store may lack changes that only they have. Concurrent callers share their requests.
 func (s *Stream) WaitUntilCaughtUp(ctx context.Context, scope Scope) (unreachable []mesh.NodeID, err error) {
-	if s.mergeState.Load() == mergeIncomplete {
+	switch s.mergeState.Load() {
+	case mergeIncomplete:
 		return nil, ErrMerging
+	case mergeUnchecked:
+		scope = AllNodes // Former index nodes may have what no present one has.
 	}
 	return s.checks.runCheck(ctx, scope, s.compareWithNodes)
 }
@@ -82,11 +85,12 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 			sources = append(sources, node.ID)
 		}
 	}
-	origin, head := s.getHead()
+	origin, head := s.GetHead()
 	required := Cursors{origin: head}
 	fetching, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	backlogs := callNodes(fetching, s.service, sources, s.backlogMethod, backlogRequest{s.service.self, s.generation.Load()})
+	request := backlogRequest{Receiver: s.service.self, Generation: s.generation.Load()}
+	backlogs := callNodes(fetching, s.service, sources, s.backlogMethod, request)
 	for _, backlog := range backlogs {
 		for origin, cursor := range backlog {
 			required[origin] = max(required[origin], cursor)
@@ -98,14 +102,21 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 			unreachable = append(unreachable, node.ID)
 		}
 	}
-	return unreachable, s.waitForCursors(ctx, required)
+	switch err = s.WaitForCursors(ctx, required); {
+	case errors.Is(err, ErrMerging):
+		s.mergeState.Store(mergeIncomplete)
+	case err == nil && scope == AllNodes && s.generation.Load() == request.Generation:
+		s.mergeState.Store(mergeComplete)
+	}
+	return unreachable, err
 }
 
-func (s *Stream) waitForCursors(ctx context.Context, required Cursors) error {
+// WaitForCursors waits, for at most a second, until the Store has reached required, which it modifies.
+func (s *Stream) WaitForCursors(ctx context.Context, required Cursors) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for {
-		stored, err := s.config.Store.ReadCursors(slices.Collect(maps.Keys(required)))
+		stored, err := s.config.Store.ReadCursors(slices.AppendSeq([]Origin{}, maps.Keys(required)))
 		if err != nil {
 			return err
 		}
@@ -118,7 +129,6 @@ func (s *Stream) waitForCursors(ctx context.Context, required Cursors) error {
 			for origin, cursor := range required {
 				missingCount += cursor - stored[origin]
 			}
-			s.mergeState.Store(mergeIncomplete)
 			return fmt.Errorf("%w: it lacks %d of stream %s", ErrMerging, missingCount, s.config.Name)
 		}
 	}
@@ -130,12 +140,9 @@ func (s *Stream) runMaintenance(ctx context.Context) {
 		if !s.service.IsIndexNode() {
 			s.mergeState.Store(mergeUnchecked)
 			s.dropSyncedChanges()
-		} else if generation := s.generation.Load(); !s.IsMerged() {
-			if _, err := s.config.Store.ReadCursors([]Origin{}); err != nil {
-				continue
-			}
-			if _, err := s.compareWithNodes(ctx, AllNodes); err == nil && generation == s.generation.Load() {
-				s.mergeState.Store(mergeComplete)
+		} else if !s.IsMerged() {
+			if _, err := s.config.Store.ReadCursors([]Origin{}); err == nil {
+				_, _ = s.checks.runCheck(ctx, AllNodes, s.compareWithNodes) // It sets mergeState.
 			}
 		}
 	}

@@ -76,14 +76,14 @@ func (s *Service) HasEnoughCopies(holders []mesh.NodeID) bool {
 	}
 	current := s.membership.Load()
 	isElsewhere := func(node mesh.NodeID) bool { return current.getDomain(node) != current.getDomain(holders[0]) }
-	return slices.ContainsFunc(holders, isElsewhere) || !slices.ContainsFunc(s.listPossibleHolders(), isElsewhere)
+	return slices.ContainsFunc(holders, isElsewhere) || !slices.ContainsFunc(s.ListPossibleHolders(), isElsewhere)
 }
 
 // IsIsolated reports whether this node reaches no node that could take a copy of its changes.
-func (s *Service) IsIsolated() bool { return len(s.listPossibleHolders()) == 0 }
+func (s *Service) IsIsolated() bool { return len(s.ListPossibleHolders()) == 0 }
 
-// listPossibleHolders returns the reachable index nodes, and then the other reachable nodes of the subcluster.
-func (s *Service) listPossibleHolders() (holders []mesh.NodeID) {
+// ListPossibleHolders returns the reachable index nodes, and then the other reachable nodes of the subcluster.
+func (s *Service) ListPossibleHolders() (holders []mesh.NodeID) {
 	members := s.ListIndexNodes()
 	for _, node := range members {
 		if node != s.self && s.config.Mesh.IsReachable(node) {

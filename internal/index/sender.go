@@ -132,7 +132,7 @@ func (s *sender) advanceRelay() (queried []Origin) {
 		return nil
 	}
 	held, _ := s.stream.readHeldCursors() // A failed store has nothing to relay.
-	origin, _ := s.stream.getHead()
+	origin, _ := s.stream.GetHead()
 	if !slices.Contains(s.stream.service.ListIndexNodes(), s.receiver) {
 		held = Cursors{origin: held[origin]}
 	}
@@ -140,7 +140,7 @@ func (s *sender) advanceRelay() (queried []Origin) {
 		s.observed = maps.Clone(held)
 	}
 	s.due, s.observed, s.relayAt = s.removeConfirmed(s.observed), held, time.Now().Add(relayDelay)
-	if s.getCursor(origin) > 0 {
+	if s.getCursor(origin) > 0 && !s.hasFailed {
 		delete(s.due, origin) // Every push has reported it.
 	}
 	return slices.Collect(maps.Keys(s.due))
@@ -148,7 +148,7 @@ func (s *sender) advanceRelay() (queried []Origin) {
 
 // sendChanges sends one push of changes, if there are any, and reports whether more are waiting.
 func (s *sender) sendChanges(ctx context.Context) (hasBacklog bool, err error) {
-	ownOrigin, head := s.stream.getHead()
+	ownOrigin, head := s.stream.GetHead()
 	var request pushRequest
 	if !s.hasQueried {
 		request.Queried = s.advanceRelay()
@@ -215,7 +215,7 @@ func (s *sender) sendPush(ctx context.Context, request pushRequest) error {
 	for _, origin := range response.Leased {
 		delete(s.due, origin) // It is due again after relayDelay, in case its source has failed.
 	}
-	if origin, _ := s.stream.getHead(); s.stream.config.OnSynced != nil && response.Cursors[origin] > 0 {
+	if origin, _ := s.stream.GetHead(); s.stream.config.OnSynced != nil && response.Cursors[origin] > 0 {
 		s.stream.config.OnSynced(s.receiver, origin, response.Cursors[origin])
 	}
 	return nil

@@ -36,6 +36,7 @@ type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
 	IsReachable(node mesh.NodeID) bool
+	OpenLink(node mesh.NodeID)
 	Mux() *http.ServeMux
 	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
 }
@@ -112,6 +113,12 @@ func (s *Service) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workers.Go(func() { s.runSelection(ctx) })
 	for startedCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, receiverCheckInterval) {
+		// With a link, this node's own failure detector judges each index node, and not that of the voters.
+		for _, node := range s.ListIndexNodes() {
+			if node != s.self {
+				s.config.Mesh.OpenLink(node)
+			}
+		}
 		streams := s.listStreams()
 		for _, stream := range streams[startedCount:] {
 			workers.Go(func() { stream.runMaintenance(ctx) })

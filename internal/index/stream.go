@@ -122,7 +122,8 @@ func (s *Stream) Reset() {
 	s.mergeState.Store(mergeUnchecked)
 }
 
-func (s *Stream) getHead() (Origin, uint64) {
+// GetHead returns the arguments of the last Publish.
+func (s *Stream) GetHead() (Origin, uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.origin, s.head
@@ -140,7 +141,7 @@ func (s *Stream) readHeldCursors() (Cursors, error) {
 	if err != nil {
 		held = Cursors{}
 	}
-	if origin, head := s.getHead(); head > 0 {
+	if origin, head := s.GetHead(); head > 0 {
 		held[origin] = head
 	}
 	return held, err
@@ -149,7 +150,7 @@ func (s *Stream) readHeldCursors() (Cursors, error) {
 // chooseReceivers returns the reachable index nodes. If none of them works, it adds a node of the subcluster, which
 // keeps a second copy and forwards it.
 func (s *Stream) chooseReceivers(senders map[mesh.NodeID]*sender) (receivers []mesh.NodeID) {
-	current, holders := s.service.membership.Load(), s.service.listPossibleHolders()
+	current, holders := s.service.membership.Load(), s.service.ListPossibleHolders()
 	needsCopies := s.config.OnSynced != nil
 	hasReceiver := !needsCopies && slices.Contains(current.members, s.service.self)
 	hasOtherDomain := !needsCopies

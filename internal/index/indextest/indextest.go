@@ -1,0 +1,94 @@
+// Package indextest runs index services on the meshes of a test.
+package indextest
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/control/controltest"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/index"
+)
+
+// NewService returns a service that is not running, and whose node table has the node of transport and its peers. The
+// index nodes are the three with the lowest IDs.
+func NewService(t testing.TB, transport index.Mesh) *index.Service {
+	store := controltest.NewStore(control.NodeInfo{ID: transport.Self().Node})
+	for _, peer := range transport.Peers() {
+		store.PutNode(control.NodeInfo{ID: peer.Member.Node})
+	}
+	return NewServiceWithConfig(t, index.Config{Mesh: transport, Store: store})
+}
+
+// NewServiceWithConfig returns a service that is not running. By default it is no leader and discards its log.
+func NewServiceWithConfig(t testing.TB, config index.Config) *index.Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.IsLeader == nil {
+		config.IsLeader = func() bool { return false }
+	}
+	service := index.New(config)
+	t.Cleanup(service.Close)
+	return service
+}
+
+// RunService runs service until stop is called or the test ends.
+func RunService(t testing.TB, service *index.Service) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var runner sync.WaitGroup
+	runner.Go(func() { assert.NoError(t, service.Run(ctx)) })
+	stop = func() {
+		cancel()
+		runner.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// StartService is NewService and RunService.
+func StartService(t testing.TB, transport index.Mesh) *index.Service {
+	service := NewService(t, transport)
+	RunService(t, service)
+	return service
+}
+
+// CutMesh is a mesh whose failure detector suspects the nodes of SetCutNodes.
+type CutMesh struct {
+	*mesh.Mesh
+	cutNodes sync.Map
+}
+
+// SetCutNodes replaces the nodes that count as unreachable.
+func (m *CutMesh) SetCutNodes(nodes ...mesh.NodeID) *CutMesh {
+	m.cutNodes.Range(func(node, _ any) bool {
+		if !slices.Contains(nodes, node.(mesh.NodeID)) {
+			m.cutNodes.Delete(node)
+		}
+		return true
+	})
+	for _, node := range nodes {
+		m.cutNodes.Store(node, nil)
+	}
+	return m
+}
+
+// IsReachable implements index.Mesh.
+func (m *CutMesh) IsReachable(node mesh.NodeID) bool {
+	_, isCut := m.cutNodes.Load(node)
+	return !isCut && m.Mesh.IsReachable(node)
+}
+
+// Peers implements index.Mesh.
+func (m *CutMesh) Peers() []mesh.PeerState {
+	peers := slices.Clone(m.Mesh.Peers())
+	for position := range peers {
+		peers[position].Reachable = m.IsReachable(peers[position].Member.Node)
+	}
+	return peers
+}
