@@ -31,6 +31,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
+	_ "example.com/fieldcam/internal/envproxy" // It keeps etcd's peer connections away from HTTPS_PROXY.
 )
 
 // A follower starts an election after electionTicks to 2*electionTicks-1 ticks with no heartbeat.
