@@ -26,11 +26,12 @@ type modelCluster struct {
 	owners []*modelNode
 }
 
-func newModelCluster(seed uint64, nodeCount int) *modelCluster {
+// newModelCluster has one node for each of domains.
+func newModelCluster(seed uint64, domains []string) *modelCluster {
 	c := &modelCluster{random: rand.New(rand.NewPCG(seed, 0)), appliedTerms: map[uint64]uint64{}}
-	for index := range nodeCount {
+	for index, domain := range domains {
 		n := &modelNode{id: control.NodeID(index + 1)}
-		c.table, c.nodes = append(c.table, control.NodeInfo{ID: n.id}), append(c.nodes, n)
+		c.table, c.nodes = append(c.table, control.NodeInfo{ID: n.id, FailureDomain: domain}), append(c.nodes, n)
 		c.startNode(n)
 	}
 	var peers []raft.Peer

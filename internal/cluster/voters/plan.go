@@ -8,10 +8,6 @@ import (
 )
 
 const (
-	// minVoterCount keeps every commit on two disks.
-	minVoterCount   = 2
-	smallVoterCount = 3
-	largeVoterCount = 5
 	// learnerTimeout is how long a learner may be unreachable, or a voter stopped, before another node is tried.
 	learnerTimeout = 5 * time.Second
 	// ReplacementDelay is how long a voter may be unreachable before it loses its vote, so that no restart
@@ -52,27 +48,9 @@ type LeaderState struct {
 	ClosedPorts map[control.NodeID]bool
 }
 
-// CountRequiredVoters returns the number of voters for a node table.
-func CountRequiredVoters(nodes []control.NodeInfo) int {
-	count := countEligibleNodes(nodes)
-	if count >= largeVoterCount {
-		return largeVoterCount
-	}
-	return min(count, smallVoterCount)
-}
-
-func countEligibleNodes(nodes []control.NodeInfo) (count int) {
-	for _, node := range nodes {
-		if !node.Draining {
-			count++
-		}
-	}
-	return count
-}
-
 // IsSettled reports whether members has the voters that nodes requires, as far as its subset available allows.
 func IsSettled(nodes, available []control.NodeInfo, members []Member) bool {
-	return len(members) == min(CountRequiredVoters(nodes), countEligibleNodes(available)) && !hasLearner(members)
+	return len(members) == countVoters(nodes, available) && !hasLearner(members)
 }
 
 func hasLearner(members []Member) bool {
@@ -180,7 +158,7 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 	})
 	chosen := map[control.NodeID]bool{}
 	domainCounts := map[string]int{}
-	for range min(CountRequiredVoters(s.Nodes), len(candidates)) {
+	for range countVoters(s.Nodes, candidates) {
 		slices.SortFunc(candidates, func(a, b control.NodeInfo) int {
 			return slices.Compare(s.rankNode(a, domainCounts), s.rankNode(b, domainCounts))
 		})

@@ -15,8 +15,16 @@ var (
 
 // runSeeds reports each panic of run, with its seed and the nodes' statuses.
 func runSeeds(t *testing.T, nodeCounts []int, run func(c *modelCluster, seed uint64)) {
+	var layouts [][]string
+	for _, nodeCount := range nodeCounts {
+		layouts = append(layouts, make([]string, nodeCount))
+	}
+	runSeedsInDomains(t, layouts, run)
+}
+
+func runSeedsInDomains(t *testing.T, layouts [][]string, run func(c *modelCluster, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		c := newModelCluster(seed, nodeCounts[seed%uint64(len(nodeCounts))])
+		c := newModelCluster(seed, layouts[seed%uint64(len(layouts))])
 		func() {
 			defer func() {
 				if cause := recover(); cause != nil {
@@ -102,24 +110,26 @@ func TestOneOldOrEmptyDiskAmongTwoVotersNeedsNoOperator(t *testing.T) {
 // The cluster may need an operator here, if the fault interrupts a membership change.
 func TestOneOldOrEmptyDiskLosesNoCommitDuringMembershipChanges(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, []int{3, 4, 5, 6}, func(c *modelCluster, _ uint64) {
-		c.injectFaults(c.random.IntN(8))
-		faulty := c.nodes[c.random.IntN(len(c.nodes))]
-		image := []modelDisk{faulty.disk, faulty.disk, faulty.disk, {}}[c.random.IntN(4)]
-		c.injectFaults(c.random.IntN(12))
-		for _, n := range c.nodes {
-			if n == faulty || c.random.IntN(4) > 0 {
-				c.stopNode(n)
-			}
+	runSeeds(t, []int{3, 4, 5, 6}, rollBackDiskDuringFaults)
+}
+
+func rollBackDiskDuringFaults(c *modelCluster, _ uint64) {
+	c.injectFaults(c.random.IntN(8))
+	faulty := c.nodes[c.random.IntN(len(c.nodes))]
+	image := []modelDisk{faulty.disk, faulty.disk, faulty.disk, {}}[c.random.IntN(4)]
+	c.injectFaults(c.random.IntN(12))
+	for _, n := range c.nodes {
+		if n == faulty || c.random.IntN(4) > 0 {
+			c.stopNode(n)
 		}
-		faulty.disk = image
-		for _, index := range c.random.Perm(len(c.nodes)) {
-			c.startNode(c.nodes[index])
-			c.injectFaults(c.random.IntN(3))
-		}
-		c.endFaults()
-		c.runRounds(40)
-	})
+	}
+	faulty.disk = image
+	for _, index := range c.random.Perm(len(c.nodes)) {
+		c.startNode(c.nodes[index])
+		c.injectFaults(c.random.IntN(3))
+	}
+	c.endFaults()
+	c.runRounds(40)
 }
 
 func (c *modelCluster) injectFaults(count int) {

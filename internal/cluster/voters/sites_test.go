@@ -1,0 +1,114 @@
+package voters
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+var siteLayouts = [][]string{splitDomains("abcabc"), splitDomains("abcabca"), splitDomains("abcabcabc")}
+
+func splitDomains(letters string) []string { return strings.Split(letters, "") }
+
+// applyAndListDomains returns the sorted domains of the voters once the plan has no further step.
+func (s *LeaderState) applyAndListDomains(t *testing.T) string {
+	var domains []string
+	for _, id := range s.applyAllSteps(t) {
+		domains = append(domains, s.Nodes[id-1].FailureDomain)
+	}
+	slices.Sort(domains)
+	return strings.Join(domains, "")
+}
+
+func TestSixVotersNeedThreeDomainsWithTwoNodes(t *testing.T) {
+	for domains, expected := range map[string]string{
+		"aabbcc": "aabbcc", "aaaaabbbbbccccc": "aabbcc", "aabbccdd": "aabbcd", "aaabbbc": "aabbc", "aaabbb": "aaabb", "abc": "abc",
+	} {
+		assert.Equal(t, expected, newLeaderState(splitDomains(domains)...).applyAndListDomains(t), "nodes in %s", domains)
+	}
+}
+
+func TestVotersOfALostSiteAreReplacedByAnOddNumberAndReturn(t *testing.T) {
+	s := newLeaderState(splitDomains("aaabbbccc")...)
+	s.applyAllSteps(t)
+	lost := []control.NodeID{7, 8, 9}
+	for _, id := range lost {
+		delete(s.Statuses, id)
+	}
+	require.Equal(t, "aabbcc", s.applyAndListDomains(t))
+	for _, id := range lost {
+		s.Silences[id] = ReplacementDelay
+	}
+	require.Equal(t, "aaabb", s.applyAndListDomains(t))
+	for _, id := range lost {
+		s.Statuses[id], s.Silences[id] = Status{Node: id, MemberName: FormatMemberName(id, "y")}, 0
+	}
+	require.Equal(t, "aabbcc", s.applyAndListDomains(t))
+}
+
+func TestTwoOfThreeSitesRestartWithAllCommitsDespiteOneOldDisk(t *testing.T) {
+	t.Parallel()
+	runSeedsInDomains(t, siteLayouts, func(c *modelCluster, _ uint64) {
+		darkDomain, faulty := c.table[c.random.IntN(siteCount)].FailureDomain, c.nodes[c.random.IntN(len(c.nodes))]
+		image := faulty.disk
+		for _, index := range c.random.Perm(len(c.nodes)) {
+			c.stopNode(c.nodes[index])
+			c.proposeWrite()
+			c.runRounds(c.random.IntN(20))
+		}
+		faulty.disk = image
+		for _, index := range c.random.Perm(len(c.nodes)) {
+			if c.table[index].FailureDomain != darkDomain {
+				c.startNode(c.nodes[index])
+				c.runRounds(c.random.IntN(30))
+			}
+		}
+		c.silence = ReplacementDelay
+		c.requireSettled()
+		c.endFaults()
+		c.requireSettled()
+	})
+}
+
+func TestThreeSitesWithIntactDisksRecoverFromAnyFaults(t *testing.T) {
+	t.Parallel()
+	runSeedsInDomains(t, siteLayouts, func(c *modelCluster, _ uint64) {
+		c.injectFaults(30)
+		c.endFaults()
+		c.requireSettled()
+	})
+}
+
+func TestOneOldOrEmptyDiskLosesNoCommitOfSixVoters(t *testing.T) {
+	t.Parallel()
+	runSeedsInDomains(t, siteLayouts, rollBackDiskDuringFaults)
+}
+
+func TestAdviceNamesTheDomainThatTheQuorumNeeds(t *testing.T) {
+	// A capital letter is a voter, and an asterisk a voter with no domain.
+	for layout, expected := range map[string]Advice{
+		"***":       {Text: "3 of 3 nodes have no failure_domain"},
+		"AAA":       {CriticalDomains: []string{"a"}, Text: "two more domains"},
+		"AAABBb":    {CriticalDomains: []string{"a"}, RestartDomains: []string{"b"}, Text: "`voter_only: true` in a third domain"},
+		"AAaBBbC":   {RestartDomains: []string{"a", "b"}, Text: "until three domains have two each"},
+		"AAABC":     {CriticalDomains: []string{"a"}, Text: "until three domains have two each"},
+		"AAABBbccc": {CriticalDomains: []string{"a"}, RestartDomains: []string{"b"}, Text: "Start the nodes that are down"},
+		"AABBCCc":   {},
+	} {
+		var nodes []control.NodeInfo
+		for index, letter := range splitDomains(layout) {
+			domain := strings.Trim(strings.ToLower(letter), "*")
+			nodes = append(nodes, control.NodeInfo{ID: control.NodeID(index + 1), FailureDomain: domain, Voter: letter != domain})
+		}
+		advice := AssessDomains(nodes)
+		assert.Equal(t, expected.CriticalDomains, advice.CriticalDomains, layout)
+		assert.Equal(t, expected.RestartDomains, advice.RestartDomains, layout)
+		assert.Contains(t, advice.Text, expected.Text, layout)
+		assert.Equal(t, expected.Text == "", advice.Text == "", layout)
+	}
+}
