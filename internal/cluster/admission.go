@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -53,6 +54,7 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 	}
 	joined := request.Node
 	joined.ID, joined.Voter, joined.Draining = row.Value.ID, row.Value.Voter, row.Value.Draining
+	joined.Subcluster, joined.Movable = row.Value.Subcluster, row.Value.Movable || !row.Exists()
 	joined.JoinRevision = c.store.mirror.Revision()
 	if !row.Exists() {
 		if len(c.store.nodes.List()) >= maxNodeCount || record.Value.LastNodeID == math.MaxUint16 {
@@ -62,9 +64,10 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 		joined.ID = record.Value.LastNodeID
 	}
 	event := Event{Node: c.config.Node.Name, Actor: "join token", Action: ActionJoin, Detail: joined.Name + " at " + joined.ControlAddress}
-	revision, err := c.store.Commit(ctx, event.newPutOp(),
-		clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision),
-		control.NodeSchema.PutOp(joined.ID.String(), joined).IfRevision(row.Revision))
+	row.Value = joined
+	others := slices.DeleteFunc(c.store.nodes.ListRows(), func(other control.Row[control.NodeInfo]) bool { return other.Value.ID == joined.ID })
+	ops, _ := buildDivisionOps(append(others, row), joined.ID)
+	revision, err := c.store.Commit(ctx, append(ops, event.newPutOp(), clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision))...)
 	if err != nil {
 		return 0, err
 	}

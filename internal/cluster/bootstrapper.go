@@ -38,7 +38,7 @@ func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog
 		return InitResult{}, err
 	}
 	record.LastNodeID = 1
-	self := applyConfig(control.NodeInfo{ID: record.LastNodeID, Voter: true}, node)
+	self := applyConfig(control.NodeInfo{ID: record.LastNodeID, Voter: true, Movable: true}, node)
 	b := bootstrapper{directory: directory, node: node, logger: logger, record: record, self: self, lineage: member.Lineage(0).Next(time.Now())}
 	if initResult.AuthorityPEM, err = b.bootstrapEtcd(ctx, seed); err != nil {
 		return InitResult{}, err

@@ -87,6 +87,12 @@ func (e *endpoints) setRunning(node control.NodeID, running bool) {
 	e.running[node] = running
 }
 
+func (e *endpoints) isRunning(node control.NodeID) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.running[node]
+}
+
 func (e *endpoints) recordFailure(node control.NodeID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -20,6 +21,7 @@ func applyConfig(row control.NodeInfo, node config.Node) control.NodeInfo {
 	row.Name, row.FailureDomain, row.VoterOnly = node.Name, node.FailureDomain, node.VoterOnly
 	row.ControlAddress, row.MeshAddress = node.Cluster.Advertise, node.Mesh.Advertise
 	row.IngestAddress, row.APIURL = node.Ingest.Advertise, node.API.PublicURL
+	row.IngestAlternatives = strings.Join(node.ListIngestAlternatives(), " ")
 	return row
 }
 

@@ -29,6 +29,8 @@ type leaderDuties struct {
 	// compactionMarkedAt.
 	compactionRevision control.Revision
 	compactionMarkedAt time.Time
+	// dividedNodes is the last node table that needed no move.
+	dividedNodes []control.NodeInfo
 }
 
 // runLeaderTasks makes at most one membership change, and reports whether it made one.
@@ -56,7 +58,7 @@ func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member
 	if errors.Is(err, member.ErrLearnerBehind) {
 		err = nil
 	}
-	return changed, errors.Join(err, d.publishMembership(ctx, leader.View(), statuses), d.compactIfDue(ctx, leader))
+	return changed, errors.Join(err, d.publishMembership(ctx, leader.View(), statuses), d.divideNodes(ctx), d.compactIfDue(ctx, leader))
 }
 
 func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.NodeID]voters.Status) voters.Step {

@@ -9,7 +9,7 @@ import (
 )
 
 // planNodes removes the nodes that surviving has removed, unless they have joined again, and adds those
-// that it has admitted. Each node maintains its own row, so no other change is merged.
+// that it has admitted. Each node maintains its own row, so of the other changes only a binding is merged.
 func (p *mergePlan) planNodes(record control.Row[clusterRecord], isAncestor bool) error {
 	current, surviving := p.current, p.surviving
 	rows, currentErr := decodeNodeRows(current)
@@ -24,6 +24,7 @@ func (p *mergePlan) planNodes(record control.Row[clusterRecord], isAncestor bool
 			p.deleteEntry(current.nodes[key])
 		} else {
 			remaining = append(remaining, row.Value)
+			p.planBinding(key, row, survivors)
 		}
 	}
 	for key, row := range survivors {
@@ -44,6 +45,16 @@ func (p *mergePlan) planNodes(record control.Row[clusterRecord], isAncestor bool
 		}
 	}
 	return nil
+}
+
+// planBinding returns a node that is movable in the restored state to the subcluster in which it has since stored footage.
+func (p *mergePlan) planBinding(key string, row control.Row[control.NodeInfo], survivors map[string]control.Row[control.NodeInfo]) {
+	for _, survivor := range survivors {
+		if row.Value.Movable && !survivor.Value.Movable && strings.EqualFold(survivor.Value.Name, row.Value.Name) {
+			row.Value.Subcluster, row.Value.Movable = survivor.Value.Subcluster, false
+			p.ops[key] = mergeOp{Op: control.NodeSchema.PutOp(row.Name, row.Value).IfRevision(row.Revision)}
+		}
+	}
 }
 
 func decodeNodeRows(history *stateHistory) (rows map[string]control.Row[control.NodeInfo], err error) {

@@ -210,12 +210,12 @@ func (b *bootstrapper) adoptNodes(restored *store) ([]control.Op, error) {
 	}
 	// Nodes that joined after the state was saved hold IDs above LastNodeID.
 	b.record.LastNodeID += maxNodeCount
-	b.self = applyConfig(control.NodeInfo{ID: b.record.LastNodeID, Voter: true}, b.node)
+	b.self = applyConfig(control.NodeInfo{ID: b.record.LastNodeID, Voter: true, Movable: true}, b.node)
 	b.self.JoinRevision = control.Revision(b.lineage.FirstIndex())
 	var ops []control.Op
 	for _, row := range restored.nodes.List() {
 		if strings.EqualFold(row.Name, b.node.Name) {
-			b.self.ID = row.ID
+			b.self.ID, b.self.Subcluster, b.self.Movable = row.ID, row.Subcluster, row.Movable
 			continue
 		}
 		row.Voter, row.PredatesRestore = false, true

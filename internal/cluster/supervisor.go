@@ -176,12 +176,17 @@ func isSettled(nodes, available []control.NodeInfo, statuses map[control.NodeID]
 	return false
 }
 
-// probePeers probes the voters. The leader, and a node that is not settled, probe all nodes.
+// probePeers probes the voters. A node that is not settled also probes its subcluster. Only the leader, a member that
+// waits for one, and a node that has lacked the quorum for quorumTimeout probe all nodes.
 func (s *supervisor) probePeers(ctx context.Context) (answers, heard map[control.NodeID]voters.Status) {
 	own := s.prober.getOwnStatus()
-	settled := s.settled.Load()
-	targets := slices.DeleteFunc(slices.Clone(s.store.nodes.List()), func(node control.NodeInfo) bool {
-		return node.ID == own.Node || settled && !own.View.IsLeader && !node.Voter
+	settled, subcluster := s.settled.Load(), s.store.nodes.GetSubcluster(own.Node)
+	lacksQuorum := !s.store.endpoints.hasQuorum() && time.Since(s.prober.startedAt) >= quorumTimeout
+	probesAll := own.View.IsLeader || !settled && (own.Log.MemberName != "" || lacksQuorum)
+	targets := control.FilterNodes(s.store.nodes.List(), func(node control.NodeInfo) bool {
+		// A new leader may be a voter that the node table does not show yet.
+		isMember := node.Voter || !settled && s.store.endpoints.isRunning(node.ID)
+		return node.ID != own.Node && (probesAll || isMember || !settled && node.Subcluster == subcluster)
 	})
 	starting := time.Since(s.prober.startedAt) < startTimeout
 	return s.prober.probeNodes(ctx, targets, func(target control.NodeInfo) bool {

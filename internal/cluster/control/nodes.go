@@ -92,6 +92,9 @@ func (t *NodeTable) Close() { t.table.Close() }
 // List returns all nodes, sorted by ID. The slice is shared and must not be modified.
 func (t *NodeTable) List() []NodeInfo { return *t.nodes.Load() }
 
+// ListRows returns all nodes with their revisions.
+func (t *NodeTable) ListRows() []Row[NodeInfo] { return t.table.Rows() }
+
 // Get returns the node with the given ID.
 func (t *NodeTable) Get(id NodeID) (NodeInfo, bool) {
 	nodes := t.List()

@@ -10,8 +10,8 @@ import (
 const (
 	// MaxSubclusterSize is the number of serving nodes above which a cluster is divided.
 	MaxSubclusterSize = 12
-	// minSubclusterSize leaves a target for repair after the loss of one node.
-	minSubclusterSize = 3
+	// MinSubclusterSize leaves a target for repair after the loss of one node.
+	MinSubclusterSize = 3
 )
 
 // ErrOtherSubcluster reports that a node was moved to another subcluster before it could be bound.
@@ -74,8 +74,8 @@ func ListOpenSubclusters(nodes []NodeInfo) (open []SubclusterID) {
 	bestRank := 0
 	for _, subcluster := range ListSubclusters(serving) {
 		members := FilterSubcluster(serving, subcluster)
-		rank := min(len(members), minSubclusterSize)
-		if rank == minSubclusterSize && len(ListDomains(members)) > 1 {
+		rank := min(len(members), MinSubclusterSize)
+		if rank == MinSubclusterSize && len(ListDomains(members)) > 1 {
 			rank++
 		}
 		if rank > bestRank {

@@ -29,7 +29,7 @@ const (
 
 // Decoding is the CBOR mode for control state, whose arrays are long and whose keys are any bytes.
 // Callers limit the size of the input.
-var Decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+var Decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // Refusal is an answer that a retry cannot change. Every other error of a call is temporary.
 type Refusal struct {
