@@ -81,7 +81,7 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	}
 	registration := recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
 	if record, hasRecord := n.ownership.Lookup(id); hasRecord {
-		registration.HasUnusedKey = record.EnrolledSpool == 0
+		registration.Record, registration.HasUnusedKey = record, record.EnrolledSpool == 0
 		registration.SharedKeyEnd = max(record.GetSharedKeyEnd(), n.devices.GetSharedKeyEnd(id, record.RotatedAt))
 	}
 	return registration, true
@@ -92,7 +92,7 @@ func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.
 	if status.Provisional {
 		return recording.Backlog{} // The report says nothing about the enrolled device.
 	}
-	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending}
+	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending, LastContact: status.LastContact}
 	if status.Agent.Details != nil {
 		backlog.IdleSince = backlog.ReportedAt.Add(-time.Duration(status.Agent.CaptureAgeSeconds) * time.Second)
 	}

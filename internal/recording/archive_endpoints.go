@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -48,18 +46,12 @@ type archivePositionQuery struct {
 func registerArchiveEndpoint[Query, Response any](
 	s *Service, name string, timeout time.Duration, handle func(context.Context, Query) (Response, error),
 ) endpoint[archiveRequest[Query], Response] {
-	e := endpoint[archiveRequest[Query], Response]{mesh: s.config.Mesh, timeout: timeout}
-	e.method = rpc.Method[archiveRequest[Query], Response]{
-		Path: pathPrefix + "archive/" + name, MaxRequestBytes: maxResponseBytes, MaxResponseBytes: maxResponseBytes,
-	}
-	e.handle = func(ctx context.Context, request archiveRequest[Query]) (response Response, err error) {
+	return registerEndpoint(s, "archive/"+name, timeout, func(ctx context.Context, request archiveRequest[Query]) (response Response, err error) {
 		if err := s.archive.WaitForIndex(ctx, request.Revision); err != nil {
 			return response, err
 		}
 		return handle(ctx, request.Query)
-	}
-	e.method.Handle(s.queries, e.handle)
-	return e
+	})
 }
 
 func (s *Service) registerArchiveEndpoints() archiveEndpoints {
@@ -153,14 +145,4 @@ func (s *Service) readBackObjects(ctx context.Context, objects []archive.Object)
 		}
 	}
 	return isValid, err
-}
-
-// handleQuery refuses a node of a release without the archive once the cluster has one. That node would take archived
-// footage for lost; without answers it reports the footage as unavailable, and clients ask another node.
-func (s *Service) handleQuery(w http.ResponseWriter, r *http.Request) {
-	if s.getArchiveRevision() != 0 && r.URL.RawQuery != archiveSupportQuery {
-		http.Error(w, "the cluster has an archive, which the calling node's release cannot read", http.StatusConflict)
-		return
-	}
-	s.queries.ServeHTTP(w, r)
 }

@@ -78,7 +78,7 @@ func (s *Service) runArchive(ctx context.Context) {
 		s.runArchiveTask(ctx, archiveTask{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return s.registerInstallations(ctx) }})
 	})
 	for _, task := range []archiveTask{
-		{"start the archive", pollInterval, true, s.mayStartArchive, func() error { return a.Start(ctx, s.getClusterTime()) }},
+		{"start the archive", pollInterval, true, func() bool { return true }, func() error { return a.Start(ctx, s.getClusterTime()) }},
 		// The errors of these two are those of a disk or an object, which have their own alarms.
 		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention) }},
 		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) }},
@@ -135,20 +135,6 @@ func (s *Service) registerInstallations(ctx context.Context) error {
 	// The view of a moved node that started long before the others would otherwise decide as soon as they give it a quorum.
 	hasMajority := 2*len(present) > len(view.currentInventories)
 	return s.archive.RegisterInstallations(ctx, present, hasMajority && view.participants != nil && !view.expectsNode)
-}
-
-// mayStartArchive reports whether the cluster had an archive before, or every running node is of a release that reads one.
-func (s *Service) mayStartArchive() bool {
-	if s.getArchiveRevision() != 0 {
-		return true
-	}
-	view := s.latest.Load()
-	for _, report := range view.archiveReports {
-		if !report.IsSupported {
-			return false
-		}
-	}
-	return view.participants != nil && !view.expectsNode
 }
 
 // loadConditionalPolicy is an archive.PolicyLoader. AddHold writes lastHoldSchema, and commitChange the checkpoint.

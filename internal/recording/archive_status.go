@@ -47,14 +47,13 @@ type ArchiveNodeStatus struct {
 // archiveReport is what a node tells the others about its use of the archive.
 type archiveReport struct {
 	archive.Status
-	// IsSupported is false for a release without the archive.
-	IsSupported, IsConfigured, IsStalled, IsTooSlow bool
-	Revision                                        control.Revision
-	UploadError, MaintenanceError                   string
+	IsConfigured, IsStalled, IsTooSlow bool
+	Revision                           control.Revision
+	UploadError, MaintenanceError      string
 }
 
 func (s *Service) buildArchiveReport() archiveReport {
-	report := archiveReport{Status: s.archive.GetStatus(), IsSupported: true, IsConfigured: s.archive.HasBucket(), Revision: s.getArchiveRevision()}
+	report := archiveReport{Status: s.archive.GetStatus(), IsConfigured: s.archive.HasBucket(), Revision: s.getArchiveRevision()}
 	if report.IsTooSlow = s.isUploadTooSlow.Load(); report.IsTooSlow {
 		report.UploadError = "uploads are slower than recording"
 	}
@@ -109,6 +108,21 @@ func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy
 		status.LagSeconds = max(now.Sub(result.oldestUnarchived).Seconds(), 0)
 	}
 	return status
+}
+
+// mergeArchiveStatuses modifies neither argument, each of which may be nil.
+func mergeArchiveStatuses(a, b *ArchiveStatus) *ArchiveStatus {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	nodes := slices.Concat(a.Nodes, b.Nodes)
+	slices.SortFunc(nodes, func(a, b ArchiveNodeStatus) int { return cmp.Compare(a.Node, b.Node) })
+	return &ArchiveStatus{
+		Bytes: a.Bytes + b.Bytes, ObjectCount: a.ObjectCount + b.ObjectCount, MissingObjectCount: a.MissingObjectCount + b.MissingObjectCount,
+		PendingBytes: a.PendingBytes + b.PendingBytes, LagSeconds: max(a.LagSeconds, b.LagSeconds),
+		KeyInBackup: a.KeyInBackup || b.KeyInBackup, AwaitsTakeOver: a.AwaitsTakeOver || b.AwaitsTakeOver,
+		ComparedAt: min(a.ComparedAt, b.ComparedAt), ComparisonOverdue: a.ComparisonOverdue || b.ComparisonOverdue, Nodes: nodes,
+	}
 }
 
 // freesDisks reports whether eviction keeps the disks from filling.

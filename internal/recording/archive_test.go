@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -433,10 +432,6 @@ func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
 	c.waitUntil("the second node has evicted its copies", func() bool { return len(c.nodes[1].config.Store.Inventory(0)) == 0 })
 	require.Len(t, c.nodes[0].config.Store.Inventory(0), 8)
 	require.Zero(t, c.nodes[0].Status().Archive.MissingObjectCount)
-
-	// A node of the previous release adds no query to the path.
-	err := c.meshes.Meshes[0].SendRequest(t.Context(), 2, http.MethodPost, pathPrefix+"summary", encodeRequest(1), func(io.Reader) error { return nil })
-	require.ErrorContains(t, err, "the cluster has an archive")
 }
 
 func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testing.T) {

@@ -2,13 +2,13 @@ package recording
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -18,7 +18,7 @@ import (
 // catalogBytesPerSecond limits the disk writes that keep a large catalog current.
 const catalogBytesPerSecond = 1 << 20
 
-// catalog lists the footage that the cluster has stored and retention has not deleted. Every node keeps
+// catalog lists the footage that a subcluster has stored and retention has not deleted. Each of its nodes keeps
 // one on disk, so footage whose copies are all destroyed is still known to have existed. It is immutable.
 type catalog struct {
 	ObservedAt media.Timestamp `cbor:"1,keyasint"`
@@ -36,42 +36,51 @@ type catalog struct {
 	// Released are the nodes that were evacuated and take no cameras.
 	Released []mesh.NodeID `cbor:"8,keyasint"`
 	// RepairedDisks are this node's unreadable data directories, if their footage has two copies elsewhere.
-	RepairedDisks []string `cbor:"9,keyasint"`
+	RepairedDisks []string             `cbor:"9,keyasint"`
+	Subcluster    control.SubclusterID `cbor:"10,keyasint,omitempty"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
 
-// parseNewestCatalog returns the zero catalog if none of encoded is valid.
-func parseNewestCatalog(encoded [][]byte) (newest catalog) {
+// parseNewestCatalog returns an empty catalog if none of encoded is a valid one of subcluster.
+func parseNewestCatalog(encoded [][]byte, subcluster control.SubclusterID) catalog {
+	newest := catalog{Subcluster: subcluster}
 	for _, data := range encoded {
 		var candidate catalog
-		if catalogDecoder.Unmarshal(data, &candidate) == nil && candidate.ObservedAt >= newest.ObservedAt {
+		if catalogDecoder.Unmarshal(data, &candidate) == nil && candidate.Subcluster == subcluster && candidate.ObservedAt >= newest.ObservedAt {
 			newest = candidate
 		}
 	}
 	return newest
 }
 
-// IsInCatalog reports whether the last comparison of inventories knew of any footage of camera.
-func (s *Service) IsInCatalog(camera media.CameraID) bool {
-	known := s.latest.Load().catalog
-	return len(known.Readable[camera])+len(known.Missing[camera]) > 0
-}
-
-// runCatalogWriter saves the latest catalog periodically and when ctx ends. A stalled disk blocks only
+// runCatalogWriter saves the latest catalog after a change and when ctx ends. A stalled disk blocks only
 // this goroutine.
 func (s *Service) runCatalogWriter(ctx context.Context) {
+	var saved *clusterView
 	for interval, isRunning := s.config.InventoryInterval, true; isRunning; {
 		isRunning = wait.Sleep(ctx, interval) == nil
-		data, err := cbor.Marshal(s.latest.Load().catalog)
+		view := s.latest.Load()
+		if isRunning && saved != nil && view.hasCatalogOf(saved) {
+			continue
+		}
+		data, err := cbor.Marshal(view.catalog)
 		if err == nil {
 			err = s.config.Store.SaveCatalog(data)
 		}
-		if err != nil {
+		if saved = view; err != nil {
 			s.config.Logger.Warn("save the catalog of recordings", "error", err)
+			saved = nil
 		}
 		interval = max(s.config.InventoryInterval, time.Duration(len(data))*time.Second/catalogBytesPerSecond)
 	}
+}
+
+// hasCatalogOf reports whether the catalogs of v and earlier differ only in ObservedAt.
+func (v *clusterView) hasCatalogOf(earlier *clusterView) bool {
+	a, b := v.catalog, earlier.catalog
+	return v.catalogVersion == earlier.catalogVersion && slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Released, b.Released) &&
+		slices.Equal(a.RepairedDisks, b.RepairedDisks)
 }
 
 // removeDeleted removes from missing the frames that retention may have deleted since observedAt, when
@@ -109,17 +118,11 @@ func (s *Service) buildDeletionFilter() deletionFilter {
 	}
 }
 
-// mergeExpiredBefore returns the next catalog's ExpiredBefore.
-func mergeExpiredBefore(previous catalog, nodes []*nodeState) map[media.CameraID]media.Timestamp {
-	merged := make(map[media.CameraID]media.Timestamp, len(previous.ExpiredBefore))
-	maps.Copy(merged, previous.ExpiredBefore)
+// mergeExpiredBefore returns the next catalog's ExpiredBefore of camera.
+func mergeExpiredBefore(camera media.CameraID, previous catalog, nodes []*nodeState) media.Timestamp {
+	merged := previous.ExpiredBefore[camera]
 	for _, node := range nodes {
-		for camera, history := range node.histories {
-			merged[camera] = max(merged[camera], history.ExpiredBefore)
-		}
-		for camera, end := range node.catalog.ExpiredBefore {
-			merged[camera] = max(merged[camera], end)
-		}
+		merged = max(merged, node.histories[camera].ExpiredBefore, node.catalog.ExpiredBefore[camera])
 	}
 	return merged
 }

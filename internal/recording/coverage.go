@@ -47,6 +47,10 @@ type coverage struct {
 	isComplete bool
 	// isExhaustive is set when every disk that may hold a frame has been searched, so missing frames are gone.
 	isExhaustive bool
+	// hasAllNodes is set when even the evacuated nodes have answered.
+	hasAllNodes bool
+	// awaitsRebuild is set while a restore leaves it open which subclusters have footage of the camera.
+	awaitsRebuild bool
 	// isTransient is set when a node has not answered and is not down.
 	isTransient bool
 	// isPartitioned is set when the coverage is incomplete and another node may well have a better one.
@@ -62,50 +66,25 @@ type coverage struct {
 	isBacklogAfterDeletion bool
 }
 
-// isAnswerComplete reports whether the nodes that answered a query hold a copy of every acknowledged
-// frame. Each such frame was stored on two nodes, so one node may be absent, unless another may have
-// lost its disk since.
-func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
-	return answerCount > 0 && (answerCount == nodeCount || caughtUpCount == nodeCount-1)
-}
-
-// fetchCoverage asks every node for its frames of a camera, and then the archive.
+// fetchCoverage asks the subclusters that may have frames of a camera, and then the archive.
 func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*coverage, error) {
-	camera := query.Camera
-	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}}
+	camera, locator := query.Camera, s.newFootageLocator()
+	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}, isComplete: true, isExhaustive: true, hasAllNodes: true}
 	c.registration, _ = s.config.FindCamera(camera)
-	c.held = s.listKeptTimes(camera)
-	// The view must be older than the responses, so that it has no frame that is too new for them.
-	view := s.latest.Load()
-	c.deletedBefore = view.catalog.ExpiredBefore[camera]
-	nodes := listNodeIDs(s.listStorageNodes())
-	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
-	caughtUpCount, hasUnreadableDisk, archiveRevision := 0, false, s.getArchiveRevision()
-	for node, response := range responses {
-		c.byNode[node] = response.Summary.Spans
-		c.readable = c.readable.Add(response.Summary.Spans...)
-		c.unreadable = c.unreadable.Add(response.Summary.UnreadableSpans...)
-		c.estimates = append(c.estimates, response.Summary.Estimates...)
-		hasUnreadableDisk = hasUnreadableDisk || response.HasUnreadableDisk
-		c.deletedBefore = max(c.deletedBefore, response.Summary.ExpiredBefore)
-		archiveRevision = max(archiveRevision, response.ArchiveRevision)
-		if response.IsCaughtUp {
-			caughtUpCount++
-		}
+	c.held, c.awaitsRebuild = s.listKeptTimes(camera), locator.awaitsRebuild(c.registration)
+	parts, errs := s.endpoints.coverage.callAll(ctx, locator.listSubclusters(camera), camera)
+	archiveRevision, observedAt := s.getArchiveRevision(), allTimes.End
+	for _, part := range parts {
+		c.addPart(part)
+		archiveRevision, observedAt = max(archiveRevision, part.ArchiveRevision), min(observedAt, part.ObservedAt)
 	}
-	requiredCount := countRequiredNodes(view, nodes, responses)
-	c.isComplete = isAnswerComplete(requiredCount, len(responses), caughtUpCount)
-	c.isExhaustive = len(responses) == requiredCount && !hasUnreadableDisk
-	c.isTransient = slices.ContainsFunc(nodes, func(node mesh.NodeID) bool {
-		_, hasAnswered := responses[node]
-		return !hasAnswered && !s.outages.isDown(node)
-	})
-	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || c.isTransient)
-	// The archive itself says which of its frames are missing.
-	c.missing = slices.Clone(c.unreadable).Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
+	for subcluster := range errs {
+		isTransient := !s.isSubclusterDown(subcluster)
+		c.addPart(coveragePart{IsTransient: isTransient, IsPartitioned: isTransient || !locator.trustsRecords})
+	}
 	s.addArchive(ctx, c, archiveRevision)
 	if c.missing = c.missing.Remove(c.readable...); len(c.missing) > 0 {
-		c.missing = s.removeDeleted(camera, c.missing, s.buildPastExpiry(c), view.catalog.ObservedAt)
+		c.missing = s.removeDeleted(camera, c.missing, s.buildPastExpiry(c), observedAt)
 	}
 	return c, ctx.Err()
 }
@@ -122,7 +101,7 @@ func (s *Service) FindStoredFootage(ctx context.Context, camera media.CameraID) 
 	switch {
 	case len(c.readable) > 0:
 		return StateSaved, err
-	case !c.isExhaustive || len(c.unreadable) > 0 || len(c.byNode) < len(s.listStorageNodes()):
+	case !c.isExhaustive || len(c.unreadable) > 0 || !c.hasAllNodes:
 		return StateUnavailable, err
 	}
 	return "", err
@@ -142,17 +121,6 @@ func (s *Service) waitForCoverage(ctx context.Context, query coverageQuery) (*co
 	return c, err
 }
 
-// countRequiredNodes counts nodes, except those that did not answer and whose footage has been
-// evacuated.
-func countRequiredNodes[Response any](view *clusterView, nodes []mesh.NodeID, responses map[mesh.NodeID]Response) (count int) {
-	for _, node := range nodes {
-		if _, hasAnswered := responses[node]; hasAnswered || !view.isEvacuated(node) {
-			count++
-		}
-	}
-	return count
-}
-
 // listHolders returns the nodes that have any of sequences, in random order to spread the reads.
 func (c *coverage) listHolders(sequences media.SequenceRange) (holders []mesh.NodeID) {
 	for node, spans := range c.byNode {
@@ -162,6 +130,16 @@ func (c *coverage) listHolders(sequences media.SequenceRange) (holders []mesh.No
 	}
 	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	return holders
+}
+
+// sortByDistance moves the nodes in this node's domain to the front, so that a read crosses no link between sites if it need not.
+func (s *Service) sortByDistance(nodes []mesh.NodeID) {
+	self, _ := s.nodes.Get(s.self)
+	rank := func(id mesh.NodeID) int {
+		node, _ := s.nodes.Get(id)
+		return computeRank(node.FailureDomain != self.FailureDomain)
+	}
+	slices.SortStableFunc(nodes, func(a, b mesh.NodeID) int { return rank(a) - rank(b) })
 }
 
 // findSeekPoint is store.FindSeekPoint across the holders, among which a GOP may be divided. It returns

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -15,13 +16,15 @@ const (
 	memoryQueryTimeout = 5 * time.Second
 	diskQueryTimeout   = 10 * time.Second
 	searchTimeout      = time.Minute
+	// delegationTimeout applies to a request for a whole subcluster, which can take several searches.
+	delegationTimeout = 10 * searchTimeout
 )
 
-// endpoints are the queries that a node answers from its own store.
+// endpoints are the queries that a node answers from its own store, or for its subcluster.
 type endpoints struct {
 	summary   endpoint[media.CameraID, summaryResponse]
 	seek      endpoint[seekRequest, store.SeekPoint]
-	inventory endpoint[struct{}, inventoryResponse]
+	inventory endpoint[inventoryCursor, inventoryResponse]
 	fixes     endpoint[fixesRequest, []Fix]
 	sightings endpoint[sightingsRequest, store.Sightings]
 	holdings  endpoint[fixesRequest, holdingsResponse]
@@ -30,11 +33,19 @@ type endpoints struct {
 	unreadable endpoint[fixesRequest, store.Inventory]
 	// confirmArchived is archive.Archive.ConfirmArchived.
 	confirmArchived endpoint[archiveRequest[store.Inventory], store.Inventory]
+
+	coverage     subclusterEndpoint[media.CameraID, coveragePart]
+	excerpts     subclusterEndpoint[[]media.CameraID, map[media.CameraID]excerpt]
+	positions    subclusterEndpoint[positionRequest, positionResponse]
+	positionGaps subclusterEndpoint[positionGapRequest, map[media.CameraID]PositionGap]
+	deletion     subclusterEndpoint[deletionRequest, deletionPart]
+	evacuation   subclusterEndpoint[mesh.NodeID, NodeStatus]
+	removal      subclusterEndpoint[mesh.NodeID, deletionPart]
 }
 
 type summaryResponse struct {
 	Summary store.CameraSummary
-	// IsCaughtUp is clusterView.isCaughtUp of the answering node.
+	// IsCaughtUp is clusterView.knowsAllFootage of the answering node.
 	IsCaughtUp bool
 	// HasUnreadableDisk is set if a disk may hold frames that Summary does not list as readable.
 	HasUnreadableDisk bool
@@ -46,23 +57,6 @@ type seekRequest struct {
 	Camera    media.CameraID
 	Sequences media.SequenceRange
 	Target    media.Timestamp
-}
-
-type inventoryResponse struct {
-	Inventory store.Inventory
-	Histories map[media.CameraID]store.CameraHistory
-	Disks     []store.DiskStatus
-	// Catalog has no Readable. It tells a node with a new disk what was lost or deleted.
-	Catalog catalog
-	Archive archiveReport
-	// Unreadable and IsIncomplete are those of store.Contents.
-	Unreadable   store.Inventory
-	IsIncomplete bool
-	// Expired are the frames of Inventory that repair has found to need no copy.
-	Expired store.Inventory
-	// Unlocated is the footage that the node's catalog lists as missing and not as lost.
-	Unlocated    store.Inventory
-	Verification archiveVerification
 }
 
 type fixesRequest struct {
@@ -80,36 +74,12 @@ func (s *Service) registerEndpoints() {
 	s.endpoints = endpoints{
 		summary: registerEndpoint(s, "summary", memoryQueryTimeout,
 			func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
-				return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk(), s.getArchiveRevision()}, nil
+				return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().knowsAllFootage(), local.HasUnreadableDisk(), s.getArchiveRevision()}, nil
 			}),
 		seek: registerEndpoint(s, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
 			return local.FindSeekPoint(ctx, r.Camera, r.Sequences, r.Target)
 		}),
-		inventory: registerEndpoint(s, "inventory", diskQueryTimeout, func(ctx context.Context, _ struct{}) (inventoryResponse, error) {
-			// A frame that is durable on its other node and only queued here needs no repair.
-			if err := local.WaitForCommits(ctx); err != nil {
-				return inventoryResponse{}, err
-			}
-			view := s.latest.Load()
-			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore, Lost: view.catalog.Lost, Nodes: view.catalog.Nodes, Released: view.catalog.Released}
-			known.RepairedDisks = view.catalog.RepairedDisks
-			if view.hasAllNodes {
-				known.Missing = view.catalog.Missing
-			}
-			contents := local.ListContents(s.config.RepairDelay)
-			return inventoryResponse{
-				Inventory:    contents.Readable,
-				Histories:    local.ListHistories(),
-				Disks:        local.Disks(),
-				Catalog:      known,
-				Archive:      s.buildArchiveReport(),
-				Unreadable:   contents.Unreadable,
-				IsIncomplete: contents.IsIncomplete,
-				Expired:      s.expiredFrames.getInventory(),
-				Unlocated:    view.listUnlocated(),
-				Verification: *s.verification.Load(),
-			}, nil
-		}),
+		inventory: registerEndpoint(s, "inventory", diskQueryTimeout, s.handleInventory),
 		fixes: registerEndpoint(s, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
 			return local.ListFixes(r.Camera, r.Times, MaxFixes+1)
 		}),
@@ -121,8 +91,16 @@ func (s *Service) registerEndpoints() {
 
 		unreadable:      registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
 		confirmArchived: registerArchiveEndpoint(s, "confirm", verificationTimeout, s.handleConfirmArchived),
+
+		coverage:     registerSubclusterEndpoint(s, "coverage", s.fetchCoveragePart),
+		excerpts:     registerSubclusterEndpoint(s, "excerpts", s.handleExcerpts),
+		positions:    registerSubclusterEndpoint(s, "positions", s.handlePositions),
+		positionGaps: registerSubclusterEndpoint(s, "position-gaps", s.handlePositionGaps),
+		deletion:     registerSubclusterEndpoint(s, "deletion", s.handleDeletion),
+		evacuation:   registerSubclusterEndpoint(s, "evacuation", s.handleEvacuation),
+		removal:      registerSubclusterEndpoint(s, "removal", s.handleRemoval),
 	}
-	m.Mux().HandleFunc("POST "+pathPrefix, s.handleQuery)
+	s.endpoints.coverage.isPoor = func(part coveragePart) bool { return part.IsPartitioned }
 	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)
 	m.Mux().HandleFunc("POST "+pathPrefix+copyFramesName, s.handleCopyFrames)
 }

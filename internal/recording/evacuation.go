@@ -16,6 +16,8 @@ import (
 // blockerComparison is the NodeStatus.EvacuationBlocker until two rounds have had the same nodes.
 const blockerComparison = "the copies of the nodes have not been compared yet"
 
+const blockerSilentSubcluster = "no node of its subcluster answers"
+
 // isSilent reports whether the node may hold frames that it did not list in the last round.
 func (n *nodeState) isSilent() bool { return !n.isPresent || n.isIncomplete }
 
@@ -37,17 +39,16 @@ type unlistedFootage struct {
 }
 
 // findUnlistedFootage returns what node may hold beyond the inventories of the last round. Every acknowledged
-// frame had a second node, which lists it, or has lost it so that a catalog lists it, or is silent too.
+// frame had a second node, which lists it, or has lost it so that a catalog lists it, or is silent too. Nodes of one
+// domain share no such frame if copies were spread.
 func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlistedFootage {
 	if !node.isSilent() {
 		return unlistedFootage{spans: intersectInventories(node.unreadable, result.unlocated)}
 	}
 	unlisted := unlistedFootage{spans: result.unlocated, isTransient: true}
 	var silentNames []string
-	hasWitness := node.info.VoterOnly || slices.Contains(result.Nodes, node.id())
 	for _, other := range m.nodes {
-		hasWitness = hasWitness || slices.Contains(other.catalog.Nodes, node.id())
-		if other != node && !other.isAccountedFor {
+		if other != node && !other.isAccountedFor && (!m.isLostDomainSpread || node.isPresent || other.isPresent) {
 			silentNames, unlisted.isTransient = append(silentNames, other.info.Name), unlisted.isTransient && other.isExpectedBack
 		}
 	}
@@ -55,10 +56,16 @@ func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlist
 	case node.isAccountedFor:
 	case len(silentNames) > 0:
 		unlisted.doubt = "it may share footage with nodes that are unreachable or have a failed disk: " + strings.Join(silentNames, ", ")
-	case !hasWitness:
+	case !m.hasWitness(node, result):
 		unlisted.doubt, unlisted.isTransient = "no running node has a record of the footage that it holds", false
 	}
 	return unlisted
+}
+
+// hasWitness reports whether the catalog of a present node has included the footage of node.
+func (m *monitor) hasWitness(node *nodeState, result redundancy) bool {
+	return node.info.VoterOnly || slices.Contains(result.Nodes, node.id()) ||
+		slices.ContainsFunc(m.nodes, func(other *nodeState) bool { return slices.Contains(other.catalog.Nodes, node.id()) })
 }
 
 // updateEvacuation returns the status of node, and records what later rounds may assume of it.
@@ -116,6 +123,14 @@ func (m *monitor) countRemainingNodes() (count int) {
 
 // CheckEvacuation returns the status of node, after it has waited a few rounds for a comparison of the present nodes.
 func (s *Service) CheckEvacuation(ctx context.Context, node mesh.NodeID) NodeStatus {
+	status, err := s.endpoints.evacuation.callSubcluster(ctx, s.nodes.GetSubcluster(node), node)
+	if err != nil {
+		return NodeStatus{Node: uint16(node), EvacuationBlocker: blockerSilentSubcluster, IsEvacuationStuck: true}
+	}
+	return status
+}
+
+func (s *Service) handleEvacuation(ctx context.Context, node mesh.NodeID) (NodeStatus, error) {
 	const maxRoundCount = 3
 	for start := time.Now(); ; {
 		status, nodes := NodeStatus{EvacuationBlocker: blockerComparison}, s.Status().Nodes
@@ -124,7 +139,7 @@ func (s *Service) CheckEvacuation(ctx context.Context, node mesh.NodeID) NodeSta
 		}
 		if status.EvacuationBlocker != blockerComparison || time.Since(start) > maxRoundCount*s.config.InventoryInterval ||
 			wait.Sleep(ctx, partitionPollInterval) != nil {
-			return status
+			return status, nil
 		}
 	}
 }
@@ -132,29 +147,34 @@ func (s *Service) CheckEvacuation(ctx context.Context, node mesh.NodeID) NodeSta
 // CheckNodeRemoval returns the footage that no other running node has and node has or may have, with ErrUnconfirmed if there
 // is any and isConfirmed is not set.
 func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConfirmed bool) (Deletion, error) {
-	ctx = s.outages.includeSuspects(ctx)
-	// The node answers first, so that the other nodes have had time to commit its newest frames.
-	own, err := s.endpoints.inventory.callNode(ctx, node, struct{}{})
-	deletion := s.measureRemoval(ctx, node, own, err == nil)
-	if deletion != (Deletion{}) && err == nil {
-		deletion = s.measureRemoval(ctx, node, own, true) // A frame may have been in transit to its second node.
-	}
+	part, err := s.endpoints.removal.callSubcluster(s.outages.includeSuspects(ctx), s.nodes.GetSubcluster(node), node)
 	if ctx.Err() != nil {
 		return Deletion{}, fmt.Errorf("compare the copies of node %d: %w", node, ctx.Err())
 	}
+	deletion := mergeDeletions(part, deletionPart{IsIncomplete: err != nil})
 	return deletion, deletion.CheckConfirmation(ctx, isConfirmed)
 }
 
+func (s *Service) handleRemoval(ctx context.Context, node mesh.NodeID) (deletionPart, error) {
+	// The node answers first, so that the other nodes have had time to commit its newest frames.
+	own, err := s.endpoints.inventory.callNode(ctx, node, inventoryCursor{})
+	deletion := s.measureRemoval(ctx, node, own, err == nil)
+	if (deletion.IsIncomplete || len(deletion.Cameras) > 0) && err == nil {
+		deletion = s.measureRemoval(ctx, node, own, true) // A frame may have been in transit to its second node.
+	}
+	return deletion, ctx.Err()
+}
+
 // measureRemoval compares own, the response of the node with ID id, with new inventories of the other nodes.
-func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own inventoryResponse, hasAnswered bool) (deletion Deletion) {
-	view, infos := s.latest.Load(), s.nodes.List()
+func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own inventoryResponse, hasAnswered bool) (deletion deletionPart) {
+	view, infos := s.latest.Load(), s.nodes.ListSubclusterOf(s.self)
 	others := slices.DeleteFunc(listNodeIDs(infos), func(other mesh.NodeID) bool { return other == id })
-	responses := s.endpoints.inventory.callNodes(ctx, others, struct{}{})
+	responses := s.endpoints.inventory.callNodes(ctx, others, inventoryCursor{})
 	onlyCopies := store.Inventory{}
-	for camera, spans := range own.Inventory {
+	for camera, spans := range own.Tables.Readable {
 		spans = slices.Clone(spans)
 		for _, response := range responses {
-			spans = spans.Remove(response.Inventory[camera]...)
+			spans = spans.Remove(response.Tables.Readable[camera]...)
 		}
 		if len(spans) > 0 {
 			onlyCopies[camera] = spans
@@ -171,7 +191,9 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	}
 	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
 	policy := s.buildPolicy()
-	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.buildDeletionFilter()))
+	result := compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.buildDeletionFilter())
+	m.updateLostDomain(result)
+	unlisted := m.findUnlistedFootage(m.allNodes[index], result)
 	verifyCtx, cancel := context.WithTimeout(ctx, memoryQueryTimeout)
 	defer cancel()
 	onlyCopies = s.removeVerified(verifyCtx, onlyCopies)
@@ -181,7 +203,7 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	for camera, spans := range onlyCopies {
 		expiry := policy(camera)
 		expiry.Estimates = listEstimates(m.nodes, camera)
-		deletion.addCamera(camera, removeExpired(spans.Remove(own.Expired[camera]...), expiry), []media.TimeRange{allTimes})
+		deletion.addCamera(camera, removeExpired(spans.Remove(own.Tables.Expired[camera]...), expiry), []media.TimeRange{allTimes})
 	}
 	deletion.IsIncomplete = unlisted.doubt != ""
 	return deletion

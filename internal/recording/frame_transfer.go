@@ -76,7 +76,7 @@ func readFrame(reader *bufio.Reader) (media.Frame, error) {
 }
 
 func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
-	request, ok := rpc.Method[readRequest, struct{}]{Path: pathPrefix + readFramesName, MaxRequestBytes: maxRequestBytes}.ReadRequest(w, r)
+	request, ok := rpc.Method[readRequest, struct{}]{Path: pathPrefix + readFramesName, MaxRequestBytes: maxReadRequestBytes}.ReadRequest(w, r)
 	if !ok {
 		return
 	}

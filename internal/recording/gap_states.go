@@ -121,6 +121,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
 		{StateUnavailable, true, onDisk},
 		{StateUnavailable, !c.isComplete, always},
+		{StateUnknown, c.awaitsRebuild, always},
 		{StateLost, isBackfilled, withoutInput},
 		{StateUnknown, isBackfilled, subtractRanges(times, c.listMeasuredPauses(series, stored.paused), lost)},
 		{StateNotUploaded, isBackfilled && c.isBacklogAfterDeletion, c.backlog.Pending},

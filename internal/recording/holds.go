@@ -130,13 +130,20 @@ func (h Hold) listIntactTimes(camera media.CameraID) []media.TimeRange {
 }
 
 // setIntactTimes records in hold what has not expired now.
-func (s *Service) setIntactTimes(hold *Hold) {
-	policy, view := s.buildPolicy(), s.latest.Load()
+func (s *Service) setIntactTimes(ctx context.Context, hold *Hold) {
+	ctx, cancel := context.WithTimeout(ctx, memoryQueryTimeout) // A slow subcluster must not delay the hold.
+	defer cancel()
+	getExcerpt := s.fetchExcerpts(ctx, hold.Cameras...)
+	policy, findCutoff := s.buildPolicy(), s.buildCutoffLookup()
 	hold.IntactFrom, hold.IntactTimes = hold.Start, nil
 	intactByCamera := make([][]media.TimeRange, len(hold.Cameras))
 	for i, camera := range hold.Cameras {
-		before := max(policy(camera).Before, view.catalog.ExpiredBefore[camera])
-		expired := subtractRanges(hold.TimeRange, listTimesBefore(before), slices.Concat(s.listKeptTimes(camera), view.listKeptEstimatedTimes(camera, before)))
+		known := getExcerpt(camera)
+		before := max(policy(camera).Before, known.ExpiredBefore)
+		if known.isPartial {
+			before = max(before, findCutoff(camera))
+		}
+		expired := subtractRanges(hold.TimeRange, listTimesBefore(before), slices.Concat(s.listKeptTimes(camera), known.listKeptEstimatedTimes(before)))
 		if intactByCamera[i] = subtractRanges(hold.TimeRange, []media.TimeRange{hold.TimeRange}, expired); len(expired) > 0 {
 			hold.IntactFrom = max(hold.IntactFrom, expired[len(expired)-1].End)
 		}
@@ -153,9 +160,9 @@ func (s *Service) setIntactTimes(hold *Hold) {
 }
 
 // listKeptEstimatedTimes returns the stated times of the estimated video on the nodes that arrived after expiredBefore.
-func (v *clusterView) listKeptEstimatedTimes(camera media.CameraID, expiredBefore media.Timestamp) (kept []media.TimeRange) {
-	for _, estimate := range listEstimates(v.nodes, camera) {
-		for _, times := range listSpanTimes(v.catalog.Readable[camera].Overlapping(estimate.Sequences), media.SeriesMain) {
+func (e excerpt) listKeptEstimatedTimes(expiredBefore media.Timestamp) (kept []media.TimeRange) {
+	for _, estimate := range e.Estimates {
+		for _, times := range listSpanTimes(e.Readable.Overlapping(estimate.Sequences), media.SeriesMain) {
 			if estimate.Bounds.End > expiredBefore && times.Overlaps(estimate.Stated) {
 				kept = append(kept, intersectTimes(times, estimate.Stated))
 			}
@@ -182,7 +189,7 @@ func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
 	if err := s.validateHold(hold); err != nil {
 		return Hold{}, fmt.Errorf("add hold: %w", err)
 	}
-	s.setIntactTimes(&hold)
+	s.setIntactTimes(ctx, &hold)
 	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold), lastHoldSchema.PutOp("", hold.ID)); err != nil {
 		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
 	}
@@ -214,8 +221,7 @@ func (s *Service) ReleaseHold(ctx context.Context, id string, isConfirmed bool) 
 		if err != nil || !row.Exists() {
 			return fmt.Errorf("release hold %q: %w", id, cmp.Or(err, ErrNotFound))
 		}
-		change.op, change.mayDelete = holdSchema.DeleteOp(id), true
-		change.after.holds = groupHoldTimes(slices.Values(slices.DeleteFunc(s.ListHolds(), func(hold Hold) bool { return hold.ID == id })))
+		change.op, change.mayDelete, change.ReleasedHold = holdSchema.DeleteOp(id), true, id
 		return nil
 	})
 }
@@ -223,14 +229,15 @@ func (s *Service) ReleaseHold(ctx context.Context, id string, isConfirmed bool) 
 // ListDeletedFootage returns, for each camera of hold, the gaps in its range that are expired or lost, and those
 // that may be because nodes do not answer. It reads the timelines only of cameras that can have any.
 func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
-	gaps, view, policy := make([][]Gap, len(hold.Cameras)), s.latest.Load(), s.buildPolicy()
+	gaps, getExcerpt, policy := make([][]Gap, len(hold.Cameras)), s.fetchExcerpts(ctx, hold.Cameras...), s.buildPolicy()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentTimelines)
 	for i, camera := range hold.Cameras {
-		mayHaveLoss := s.getArchiveRevision() != 0 || len(view.catalog.Missing[camera]) > 0 ||
-			slices.ContainsFunc(listSpanTimes(view.catalog.Readable[camera], media.SeriesEvent), hold.Overlaps) ||
-			slices.ContainsFunc(classifySpans(view.catalog.Readable[camera].Overlapping(media.SeriesMain.Sequences()), nil).holes, hold.Overlaps)
-		if !mayHaveLoss && max(policy(camera).Before, view.catalog.ExpiredBefore[camera]) <= hold.Start {
+		known := getExcerpt(camera)
+		mayHaveLoss := s.getArchiveRevision() != 0 || known.isPartial || len(known.Missing) > 0 ||
+			slices.ContainsFunc(listSpanTimes(known.Readable, media.SeriesEvent), hold.Overlaps) ||
+			slices.ContainsFunc(classifySpans(known.Readable.Overlapping(media.SeriesMain.Sequences()), nil).holes, hold.Overlaps)
+		if !mayHaveLoss && max(policy(camera).Before, known.ExpiredBefore) <= hold.Start {
 			continue
 		}
 		group.Go(func() error {

@@ -11,27 +11,42 @@ import (
 // cutoffSchema has, for each group whose period was lengthened or removed, the capture time before which footage had expired by then.
 var cutoffSchema = control.Schema[media.Timestamp]{Prefix: "recording/cutoffs/", Version: 1}
 
+// findGroupCutoff returns the capture time before which footage of group may have expired by the time at.
+func (s *Service) findGroupCutoff(inputs policyInputs, group string, at media.Timestamp) media.Timestamp {
+	cutoff := media.Timestamp(math.MinInt64)
+	if row, exists := s.cutoffs.Get(group); exists {
+		cutoff = min(row.Value, at)
+	}
+	if period, hasRule := inputs.periods[group]; hasRule {
+		cutoff = max(cutoff, at.Add(-period))
+	}
+	return cutoff
+}
+
+// buildCutoffLookup returns a function that gives a capture time from which no footage of a camera has expired, under any rule so far.
+func (s *Service) buildCutoffLookup() func(media.CameraID) media.Timestamp {
+	inputs := s.readPolicyInputs()
+	return func(id media.CameraID) media.Timestamp {
+		camera, _ := s.config.FindCamera(id)
+		cutoff := s.findGroupCutoff(inputs, camera.Group, inputs.now)
+		for group, leftAt := range camera.FormerGroups {
+			cutoff = max(cutoff, s.findGroupCutoff(inputs, group, leftAt))
+		}
+		return cutoff
+	}
+}
+
 // buildInheritanceLookup returns a function that lists the capture times of a camera that its former groups have always kept.
 // store.Expiry.Inherited can be more: a period may have been shorter, and footage may have expired before the camera joined a group.
 func (s *Service) buildInheritanceLookup() func(media.CameraID) []media.TimeRange {
 	inputs := s.readPolicyInputs()
-	findCutoff := func(group string, at media.Timestamp) media.Timestamp {
-		cutoff := media.Timestamp(math.MinInt64)
-		if row, exists := s.cutoffs.Get(group); exists {
-			cutoff = min(row.Value, at)
-		}
-		if period, hasRule := inputs.periods[group]; hasRule {
-			cutoff = max(cutoff, at.Add(-period))
-		}
-		return cutoff
-	}
 	return func(id media.CameraID) (inherited []media.TimeRange) {
 		camera, _ := s.config.FindCamera(id)
 		for group, leftAt := range camera.FormerGroups {
-			kept := media.TimeRange{Start: findCutoff(group, inputs.now), End: leftAt.Add(store.MaxFrameInterval)}
+			kept := media.TimeRange{Start: s.findGroupCutoff(inputs, group, inputs.now), End: leftAt.Add(store.MaxFrameInterval)}
 			for other, otherLeftAt := range camera.FormerGroups {
 				if otherLeftAt < leftAt {
-					kept.Start = max(kept.Start, findCutoff(other, otherLeftAt))
+					kept.Start = max(kept.Start, s.findGroupCutoff(inputs, other, otherLeftAt))
 				}
 			}
 			if kept.Start < kept.End {

@@ -9,7 +9,7 @@ import (
 )
 
 type metrics struct {
-	repairedBytes, repairErrors, replayedBytes, holderErrors prometheus.Counter
+	repairedBytes, repairErrors, replayedBytes, holderErrors, comparedCameras prometheus.Counter
 }
 
 func newMetrics(s *Service) *metrics {
@@ -22,13 +22,16 @@ func newMetrics(s *Service) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
 			func() float64 { return getValue(&s.latest.Load().status) })
 	}
-	addGauge("under_replicated_bytes", "Footage of the cluster with fewer than two copies.", func(status *Status) float64 {
+	addGauge("under_replicated_bytes", "Footage of the subcluster with fewer than two copies.", func(status *Status) float64 {
 		return float64(status.UnderReplicatedBytes)
 	})
-	addGauge("unavailable_bytes", "Footage of the cluster that is on no running node.", func(status *Status) float64 {
+	addGauge("single_domain_bytes", "Footage of the subcluster whose copies are in one of several failure domains.", func(status *Status) float64 {
+		return float64(status.SingleDomainBytes)
+	})
+	addGauge("unavailable_bytes", "Footage of the subcluster that is on no running node.", func(status *Status) float64 {
 		return float64(status.UnavailableBytes)
 	})
-	addGauge("disk_left_seconds", "Time until the cluster's disks are full; +Inf if recordings do not grow.", func(status *Status) float64 {
+	addGauge("disk_left_seconds", "Time until the subcluster's disks are full; +Inf if recordings do not grow.", func(status *Status) float64 {
 		if status.DaysLeft == nil {
 			return math.Inf(1)
 		}
@@ -39,16 +42,17 @@ func newMetrics(s *Service) *metrics {
 	}
 	addArchiveGauge("bytes", "Size of the archive's objects.", func(a *ArchiveStatus) float64 { return float64(a.Bytes) })
 	addArchiveGauge("objects", "Objects in the archive.", func(a *ArchiveStatus) float64 { return float64(a.ObjectCount) })
-	addArchiveGauge("pending_bytes", "Footage of the cluster that is not archived yet.",
+	addArchiveGauge("pending_bytes", "Footage of the subcluster that is not archived yet.",
 		func(a *ArchiveStatus) float64 { return float64(a.PendingBytes) })
 	addArchiveGauge("lag_seconds", "Age of the oldest footage on the nodes that is not archived yet.",
 		func(a *ArchiveStatus) float64 { return a.LagSeconds })
 	addArchiveGauge("missing_objects", "Objects of the archive that are missing or damaged.",
 		func(a *ArchiveStatus) float64 { return float64(a.MissingObjectCount) })
 	return &metrics{
-		repairedBytes: newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
-		repairErrors:  newCounter("repair_errors_total", "Repair transfers that failed."),
-		replayedBytes: newCounter("replayed_bytes_total", "Bytes read for replays and exports that this node served."),
-		holderErrors:  newCounter("holder_errors_total", "Reads for replay or export that one holder could not complete."),
+		repairedBytes:   newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
+		repairErrors:    newCounter("repair_errors_total", "Repair transfers that failed."),
+		replayedBytes:   newCounter("replayed_bytes_total", "Bytes read for replays and exports that this node served."),
+		comparedCameras: newCounter("compared_cameras_total", "Cameras whose copies this node has compared."),
+		holderErrors:    newCounter("holder_errors_total", "Reads for replay or export that one holder could not complete."),
 	}
 }

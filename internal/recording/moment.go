@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"slices"
 
 	"example.com/fieldcam/internal/media"
@@ -15,16 +16,26 @@ type MomentRetention struct {
 	CaseNumbers []string
 }
 
-// NewRetentionLookup returns a function, for one goroutine, that answers from the cached control state and asks no node.
+// NewRetentionLookup returns a function, for one goroutine, that answers from the cached control state. It asks another
+// subcluster only about a time that the present policy keeps and an earlier one did not.
 func (s *Service) NewRetentionLookup() func(media.CameraID, media.Timestamp) MomentRetention {
-	policy, deletedBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
+	policy, findCutoff, view := s.buildPolicy(), s.buildCutoffLookup(), s.latest.Load()
+	fetched := map[media.CameraID]media.Timestamp{}
+	findDeletedBefore := func(camera media.CameraID, time media.Timestamp, current store.Expiry) media.Timestamp {
+		if _, isFetched := fetched[camera]; !isFetched && time < findCutoff(camera) && (current.Before <= time || len(current.Holds)+len(current.Inherited) > 0) {
+			ctx, cancel := context.WithTimeout(context.Background(), memoryQueryTimeout)
+			defer cancel()
+			fetched[camera] = s.fetchExcerpts(ctx, camera)(camera).ExpiredBefore
+		}
+		return max(fetched[camera], view.catalog.ExpiredBefore[camera])
+	}
 	holdsByCamera, listInherited := map[media.CameraID][]Hold{}, s.buildInheritanceLookup()
 	return func(camera media.CameraID, time media.Timestamp) (result MomentRetention) {
 		if _, isCached := holdsByCamera[camera]; !isCached {
 			holdsByCamera[camera] = s.holds.listByCamera(camera)
 		}
 		current := policy(camera)
-		deleted := store.Expiry{Before: deletedBefore[camera], Inherited: listInherited(camera)}
+		deleted := store.Expiry{Before: findDeletedBefore(camera, time, current), Inherited: listInherited(camera)}
 		for _, hold := range holdsByCamera[camera] {
 			if deleted.Holds = append(deleted.Holds, hold.listIntactTimes(camera)...); hold.Contains(time) {
 				result.CaseNumbers = append(result.CaseNumbers, hold.CaseNumber)

@@ -61,3 +61,5 @@ func mayAnswer(ctx context.Context, m *mesh.Mesh, node mesh.NodeID) bool {
 	}
 	return m.IsReachable(node)
 }
+
+func includesSuspects(ctx context.Context) bool { return ctx.Value(outageTrackerKey{}) != nil }

@@ -19,11 +19,9 @@ import (
 
 const (
 	// pathPrefix carries the version of the protocol between nodes.
-	pathPrefix       = "/recording/v2/"
-	maxRequestBytes  = 4 << 10
-	maxResponseBytes = 256 << 20
-	// archiveSupportQuery marks the calls of a release that reads the archive.
-	archiveSupportQuery = "archive=1"
+	pathPrefix          = "/recording/v3/"
+	maxReadRequestBytes = 4 << 10
+	maxMessageBytes     = 256 << 20
 	// reachabilityCheckInterval is how often a request in progress consults the failure detector.
 	reachabilityCheckInterval = 50 * time.Millisecond
 )
@@ -41,8 +39,8 @@ type endpoint[Request, Response any] struct {
 func registerEndpoint[Request, Response any](
 	s *Service, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
 ) endpoint[Request, Response] {
-	method := rpc.Method[Request, Response]{Path: pathPrefix + name, MaxRequestBytes: maxRequestBytes, MaxResponseBytes: maxResponseBytes}
-	method.Handle(s.queries, handle)
+	method := rpc.Method[Request, Response]{Path: pathPrefix + name, MaxRequestBytes: maxMessageBytes, MaxResponseBytes: maxMessageBytes}
+	method.Handle(s.config.Mesh.Mux(), handle)
 	return endpoint[Request, Response]{s.config.Mesh, method, timeout, handle}
 }
 
@@ -58,18 +56,23 @@ func (e endpoint[Request, Response]) callNode(ctx context.Context, node mesh.Nod
 		return e.handle(ctx, request)
 	}
 	return e.method.Send(ctx, func(ctx context.Context, _, path string, body io.Reader, readBody func(io.Reader) error) error {
-		return postToNode(ctx, e.mesh, e.mesh.SendRequest, node, path+"?"+archiveSupportQuery, body, readBody)
+		return postToNode(ctx, e.mesh, e.mesh.SendRequest, node, path, body, readBody)
 	}, request)
 }
 
 // callNodes calls nodes concurrently and returns the responses of those that answered.
 func (e endpoint[Request, Response]) callNodes(ctx context.Context, nodes []mesh.NodeID, request Request) map[mesh.NodeID]Response {
+	return e.callEachNode(ctx, nodes, func(mesh.NodeID) Request { return request })
+}
+
+// callEachNode is callNodes with a request for each node. It calls getRequest concurrently.
+func (e endpoint[Request, Response]) callEachNode(ctx context.Context, nodes []mesh.NodeID, getRequest func(mesh.NodeID) Request) map[mesh.NodeID]Response {
 	responses := make(map[mesh.NodeID]Response, len(nodes))
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range nodes {
 		group.Go(func() {
-			if response, err := e.callNode(ctx, node, request); err == nil {
+			if response, err := e.callNode(ctx, node, getRequest(node)); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				responses[node] = response

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 )
@@ -19,30 +20,75 @@ import (
 // MaxFixes is the largest result of ListFixes: 27 hours at one fix per second.
 const MaxFixes = 100_000
 
-// queryAllNodes calls every storage node, and fails unless the responses cover all acknowledged frames. Like
-// waitForCoverage, it repeats the calls to nodes that have not answered and are not down.
+// queryAllNodes calls every storage node of this subcluster, and fails unless the responses cover all acknowledged frames
+// whose copies were spread. Like waitForCoverage, it repeats the calls to nodes that have not answered and are not down.
 func queryAllNodes[Request, Response any](ctx context.Context, s *Service, e endpoint[Request, Response], request Request) (map[mesh.NodeID]Response, error) {
-	nodes := listNodeIDs(s.listStorageNodes())
-	responses, unanswered := map[mesh.NodeID]Response{}, slices.Clone(nodes)
+	nodes := s.listStorageNodes()
+	responses, unanswered := map[mesh.NodeID]Response{}, listNodeIDs(nodes)
 	for start := time.Now(); ; ctx = s.outages.includeSuspects(ctx) {
 		maps.Copy(responses, e.callNodes(ctx, unanswered, request))
 		view := s.latest.Load()
-		caughtUpCount := 0
-		if view.isCaughtUp && view.status.UnavailableBytes == 0 {
-			caughtUpCount = len(responses)
-		}
-		if isAnswerComplete(countRequiredNodes(view, nodes, responses), len(responses), caughtUpCount) {
+		// FindPositionGaps names the cameras whose footage only an absent domain has.
+		absent := findAbsence(s, view, nodes, responses)
+		if absent.isTolerable(view.knowsAllFootage() && (view.status.UnavailableBytes == 0 || absent.isOneDomain)) {
 			return responses, nil
 		}
 		unanswered = slices.DeleteFunc(unanswered, func(node mesh.NodeID) bool {
 			_, hasAnswered := responses[node]
 			return hasAnswered
 		})
-		isTransient := slices.ContainsFunc(unanswered, func(node mesh.NodeID) bool { return !s.outages.isDown(node) })
-		if !isTransient || time.Since(start) >= 2*maxPartitionWait || wait.Sleep(ctx, partitionPollInterval) != nil {
+		if !absent.isTransient || time.Since(start) >= 2*maxPartitionWait || wait.Sleep(ctx, partitionPollInterval) != nil {
 			return nil, cmp.Or(ctx.Err(), fmt.Errorf("search positions: %w: %d of %d nodes answered", ErrUnavailable, len(responses), len(nodes)))
 		}
 	}
+}
+
+// positionRequest asks for the fixes of Camera or, if that is zero, for those of the sightings in Area.
+type positionRequest struct {
+	fixesRequest
+	Area Area
+}
+
+type positionResponse struct {
+	archive.Positions
+	// IsTruncated is set if a node has more than MaxFixes.
+	IsTruncated bool
+}
+
+// handlePositions searches the nodes of this subcluster and its part of the archive.
+func (s *Service) handlePositions(ctx context.Context, request positionRequest) (positionResponse, error) {
+	if request.Camera != 0 {
+		responses, archived, err := searchPositions(ctx, s, s.endpoints.fixes, request.fixesRequest, request.fixesRequest, Area{})
+		found := positionResponse{Positions: archived}
+		for _, fixes := range responses {
+			found.Fixes, found.IsTruncated = append(found.Fixes, fixes...), found.IsTruncated || len(fixes) > MaxFixes
+		}
+		return found, err
+	}
+	responses, found, err := searchPositions(ctx, s, s.endpoints.sightings, sightingsRequest{request.Area, request.Times}, request.fixesRequest, request.Area)
+	for _, sightings := range responses {
+		for _, sighting := range sightings {
+			found.Fixes = append(found.Fixes, sighting.First, sighting.Last, sighting.Closest)
+		}
+	}
+	return positionResponse{Positions: found}, err
+}
+
+// searchSubclusters merges the results of subclusters. It fails if none has any. Otherwise it returns those that have failed.
+func (s *Service) searchSubclusters(
+	ctx context.Context, subclusters []control.SubclusterID, request positionRequest,
+) (found positionResponse, failed []control.SubclusterID, _ error) {
+	responses, errs := s.endpoints.positions.callAll(ctx, subclusters, request)
+	for _, response := range responses {
+		found.Fixes, found.Unreadable = append(found.Fixes, response.Fixes...), append(found.Unreadable, response.Unreadable...)
+		found.IsTruncated = found.IsTruncated || response.IsTruncated
+	}
+	slices.Sort(found.Unreadable)
+	found.Unreadable, failed = slices.Compact(found.Unreadable), slices.Sorted(maps.Keys(errs))
+	if len(responses) == 0 && len(failed) > 0 {
+		return found, failed, errs[failed[0]]
+	}
+	return found, failed, ctx.Err()
 }
 
 // ListFixes returns the recorded positions of camera within times, oldest first.
@@ -50,22 +96,24 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	if err := validateTimes(times); err != nil {
 		return nil, err
 	}
-	request := fixesRequest{camera, times}
-	responses, archived, err := searchPositions(ctx, s, s.endpoints.fixes, request, request, Area{})
+	subclusters := s.newFootageLocator().listSubclusters(camera)
+	if len(subclusters) == 0 {
+		subclusters = s.listSubclusters()[:1] // Any subcluster can search the archive.
+	}
+	found, failed, err := s.searchSubclusters(ctx, subclusters, positionRequest{fixesRequest: fixesRequest{camera, times}})
 	if err != nil {
 		return nil, err
+	} else if len(failed) > 0 {
+		found.Unreadable = []media.CameraID{camera}
 	}
-	fixes, isTruncated := archived.Fixes, false
-	for _, response := range responses {
-		fixes, isTruncated = append(fixes, response...), isTruncated || len(response) > MaxFixes
-	}
+	fixes := found.Fixes
 	slices.SortFunc(fixes, func(a, b Fix) int {
 		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Latitude, b.Latitude), cmp.Compare(a.Longitude, b.Longitude))
 	})
-	if fixes = slices.Compact(fixes); isTruncated || len(fixes) > MaxFixes {
+	if fixes = slices.Compact(fixes); found.IsTruncated || len(fixes) > MaxFixes {
 		return nil, fmt.Errorf("%w: camera %d has more than %d positions from %v to %v; use a shorter range", ErrInvalidArgument, camera, MaxFixes, times.Start, times.End)
 	}
-	return fixes, checkReadable(archived)
+	return fixes, checkReadable(found.Positions)
 }
 
 // FindCameras returns the cameras that recorded a position inside area within times, by closest approach and
@@ -78,28 +126,14 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if !isWithin(area.South, 90) || !isWithin(area.North, 90) || !isWithin(area.West, 180) || !isWithin(area.East, 180) || area.South > area.North {
 		return nil, fmt.Errorf("%w: area %+v is not a latitude and longitude box", ErrInvalidArgument, area)
 	}
-	responses, archived, err := searchPositions(ctx, s, s.endpoints.sightings, sightingsRequest{area, times}, fixesRequest{Times: times}, area)
+	locator := s.newFootageLocator()
+	found, failed, err := s.searchSubclusters(ctx, locator.all, positionRequest{fixesRequest{Times: times}, area})
 	if err != nil {
 		return nil, err
+	} else if len(failed) > 0 {
+		found.Unreadable = append(found.Unreadable, s.listCamerasOf(locator, failed)...)
 	}
-	fixes := slices.Concat(archived.Fixes, slices.DeleteFunc(slices.Clone(reported), s.BuildExpiryCheck()))
-	for node, sightings := range responses {
-		for camera, sighting := range sightings {
-			fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
-			if area.RadiusMeters != 0 && sighting.Closest.Camera == 0 {
-				// A node of the previous release does not compute Closest.
-				track, err := s.endpoints.fixes.callNode(ctx, node, fixesRequest{camera, media.TimeRange{Start: sighting.First.Time, End: sighting.Last.Time}})
-				if err != nil {
-					return nil, fmt.Errorf("search positions: %w: %w", ErrUnavailable, err)
-				}
-				closest := store.Sightings{}
-				for _, fix := range track {
-					closest.Add(area, fix)
-				}
-				fixes = append(fixes, closest[camera].Closest)
-			}
-		}
-	}
+	fixes := slices.Concat(found.Fixes, slices.DeleteFunc(slices.Clone(reported), s.BuildExpiryCheck()))
 	merged := store.Sightings{}
 	for _, fix := range fixes {
 		if fix.Camera != 0 && times.Contains(fix.Time) {
@@ -109,7 +143,7 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	return slices.SortedFunc(maps.Values(merged), func(a, b Sighting) int {
 		byDistance := cmp.Compare(area.MeasureDistance(a.Closest.Position), area.MeasureDistance(b.Closest.Position))
 		return cmp.Or(byDistance, cmp.Compare(a.First.Camera, b.First.Camera))
-	}), checkReadable(archived)
+	}), checkReadable(found.Positions)
 }
 
 // BuildExpiryCheck returns a function that reports whether a fix has expired. A camera's status keeps its last fix for ever.
@@ -120,77 +154,13 @@ func (s *Service) BuildExpiryCheck() func(Fix) bool {
 	}
 }
 
-// PositionGap is the reason for which a search may lack positions that a camera has recorded.
-type PositionGap string
-
-// The values of PositionGap.
-const (
-	PositionsNoContact   PositionGap = "no_contact"
-	PositionsNotUploaded PositionGap = "not_uploaded"
-	PositionsExpired     PositionGap = "expired"
-	PositionsLost        PositionGap = "lost"
-	PositionsUnavailable PositionGap = "unavailable"
-)
-
-// FindPositionGap returns why a search that starts after this call may lack positions of camera within times,
-// or "". It leaves out the last backlogReportDelay, whose positions every camera is still uploading.
-func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
-	backlog, dueBefore := s.config.GetBacklog(ctx, camera), s.getClusterTime().Add(-backlogReportDelay)
-	registration, _ := s.config.FindCamera(camera)
-	// A report has the times of whole spool segments, of which most may be stored.
-	hasOverdueFrames := func() bool {
-		due := media.TimeRange{Start: times.Start, End: min(times.End, dueBefore)}
-		return due.Start < due.End && slices.ContainsFunc(backlog.Pending, due.Overlaps) &&
-			len(subtractRanges(due, backlog.Pending, listSpanTimes(s.latest.Load().catalog.Readable[camera], media.SeriesMain))) > 0
+// listCamerasOf returns the cameras that may have footage in any of subclusters.
+func (s *Service) listCamerasOf(locator footageLocator, subclusters []control.SubclusterID) (cameras []media.CameraID) {
+	isSelected := func(id control.SubclusterID) bool { return slices.Contains(subclusters, id) }
+	for _, entry := range control.ListEntries(s.config.Control, record.KeyPrefix) {
+		if camera, err := record.ParseKey(entry.Key); err == nil && slices.ContainsFunc(locator.listSubclusters(camera), isSelected) {
+			cameras = append(cameras, camera)
+		}
 	}
-	held := s.listKeptTimes(camera)
-	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
-	fetchArchived := sync.OnceValue(func() archive.Summary {
-		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})
-		return summary
-	})
-	hasExpired := func(before media.Timestamp) bool {
-		return times.Start < before && len(subtractRanges(times, listTimesBefore(before), held)) > 0
-	}
-	switch {
-	case times.End <= registration.CreatedAt:
-		return ""
-	case hasExpired(s.latest.Load().catalog.ExpiredBefore[camera]),
-		s.getArchiveRevision() != 0 && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
-		return PositionsExpired
-	case backlog.ReportedAt < min(times.End, dueBefore):
-		return PositionsNoContact
-	case hasOverdueFrames():
-		return PositionsNotUploaded
-	}
-	return s.findPositionLoss(ctx, camera, times, listTimesBefore(registration.SharedKeyEnd), fetchArchived)
-}
-
-// findPositionLoss checks whether the main series, which has the positions, is lost for a part of times. A search asks this of
-// every camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames.
-// Within sharedKeyTimes, another device than the one that reports may have what is not stored.
-func (s *Service) findPositionLoss(
-	ctx context.Context, camera media.CameraID, times media.TimeRange, sharedKeyTimes []media.TimeRange, fetchArchived func() archive.Summary,
-) PositionGap {
-	catalog := s.latest.Load().catalog
-	var archived archive.Summary
-	cataloged := listTimesBefore(cmp.Or(catalog.ObservedAt, allTimes.End).Add(-backlogReportDelay))
-	if s.getArchiveRevision() != 0 && len(subtractRanges(times, cataloged, listSpanTimes(catalog.Readable[camera], media.SeriesMain))) > 0 {
-		archived = fetchArchived()
-	}
-	readable := archived.Camera.Spans.Add(catalog.Readable[camera]...)
-	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
-		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(catalog.Missing[camera]...), media.SeriesMain), sharedKeyTimes)
-	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
-		return ""
-	}
-	switch timeline, err := s.Timeline(ctx, camera, times); {
-	case err != nil || len(listTimes(timeline, StateUnavailable)) > 0:
-		return PositionsUnavailable
-	case len(listTimes(timeline, StateLost)) > 0:
-		return PositionsLost
-	case slices.ContainsFunc(listTimes(timeline, StateUnknown), sharedKeyTimes[0].Overlaps):
-		return PositionsNoContact
-	}
-	return ""
+	return cameras
 }

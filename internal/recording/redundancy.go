@@ -1,20 +1,27 @@
 package recording
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
 
-// redundancy is the result of comparing the inventories of all nodes. Its cost is proportional to the
-// number of spans, which does not grow while a camera records without interruption.
+// redundancy is the result of comparing the inventories of a subcluster's nodes. Its cost is proportional to the
+// number of spans of the compared cameras, which does not grow while a camera records without interruption.
 type redundancy struct {
 	catalog
 	// uniqueBytes counts every readable frame once.
 	uniqueBytes, underReplicatedBytes int64
+	// singleDomainBytes counts the frames that have two copies, all in one of several domains, and toSpread holds those of
+	// them that this node must send to another domain.
+	singleDomainBytes int64
+	toSpread          store.Inventory
 	// unarchivedBytes counts the readable frames that the archive lacks, of which oldestUnarchived is the earliest capture time.
 	unarchivedBytes  int64
 	oldestUnarchived media.Timestamp
@@ -29,6 +36,31 @@ type redundancy struct {
 	lacksTarget map[mesh.NodeID]bool
 	// isRepairBlocked is set if too few nodes have or can write some frame of any node.
 	isRepairBlocked bool
+	// openCameras are those that add to any field but Readable, ExpiredBefore and uniqueBytes, or would under another policy.
+	openCameras cameraSet
+}
+
+type cameraSet map[media.CameraID]struct{}
+
+func (s cameraSet) addAll(cameras iter.Seq[media.CameraID]) {
+	for camera := range cameras {
+		s[camera] = struct{}{}
+	}
+}
+
+// listAllCameras returns the cameras of which nodes or previous know anything.
+func listAllCameras(nodes []*nodeState, previous catalog) cameraSet {
+	cameras, inventories := cameraSet{}, []store.Inventory{previous.Readable, previous.Missing}
+	cameras.addAll(maps.Keys(previous.ExpiredBefore))
+	for _, node := range nodes {
+		inventories = append(inventories, node.current, node.unreadable, node.unlocated, node.catalog.Missing)
+		cameras.addAll(maps.Keys(node.histories))
+		cameras.addAll(maps.Keys(node.catalog.ExpiredBefore))
+	}
+	for _, inventory := range inventories {
+		cameras.addAll(maps.Keys(inventory))
+	}
+	return cameras
 }
 
 // deletionFilter removes from missing the frames of camera that retention may have deleted.
@@ -42,26 +74,30 @@ type archiveState struct {
 	replacesCopies bool
 }
 
-// compareInventories finds the frames with fewer than two copies. nodes are sorted by ID, and
-// previous is the result of the previous comparison.
+// compareInventories is compareCameras for all cameras.
 func compareInventories(
 	nodes []*nodeState, archived archiveState, self mesh.NodeID, previous catalog, policy store.Policy, filter deletionFilter,
 ) redundancy {
-	holdersByCamera := map[media.CameraID][]*nodeState{}
+	return compareCameras(listAllCameras(nodes, previous), nodes, archived, self, previous, policy, filter)
+}
+
+// compareCameras finds the frames of cameras with fewer than two copies. nodes are sorted by ID, and previous is the result of the
+// previous comparison. The result has only cameras.
+func compareCameras(
+	cameras cameraSet, nodes []*nodeState, archived archiveState, self mesh.NodeID, previous catalog, policy store.Policy, filter deletionFilter,
+) redundancy {
 	known := []store.Inventory{previous.Readable, previous.Missing}
 	// A node that does not reach all others may report footage that they have deleted, so that enters no catalog.
 	var reported []store.Inventory
+	var serving []control.NodeInfo
 	for _, node := range nodes {
-		known, reported = append(known, node.catalog.Missing), append(reported, node.unlocated)
-	}
-	for _, inventory := range slices.Concat(known, reported) {
-		for camera := range inventory {
-			holdersByCamera[camera] = nil
+		if known, reported = append(known, node.catalog.Missing), append(reported, node.unlocated); node.info.IsServing() {
+			serving = append(serving, node.info)
 		}
 	}
+	hasSeveralDomains := len(control.ListDomains(serving)) > 1
 	var writableDomains, expectedDomains []string
 	for _, node := range nodes {
-		node.addToHolders(holdersByCamera)
 		if node.isPermanent() && node.sumFreeBytes() > 0 {
 			writableDomains = append(writableDomains, node.info.FailureDomain)
 		} else if node.isExpectedBack {
@@ -69,17 +105,28 @@ func compareInventories(
 		}
 	}
 	result := redundancy{
-		catalog:  catalog{Readable: store.Inventory{}, Missing: store.Inventory{}, ExpiredBefore: mergeExpiredBefore(previous, nodes)},
-		toCopy:   store.Inventory{},
-		isNeeded: map[mesh.NodeID]bool{},
+		catalog: catalog{
+			Readable: make(store.Inventory, len(cameras)), Missing: store.Inventory{}, Lost: store.Inventory{}, Nodes: listWitnessedNodes(previous, nodes),
+			ExpiredBefore: map[media.CameraID]media.Timestamp{}, SeenAt: map[media.CameraID]media.Timestamp{}, Subcluster: previous.Subcluster,
+		},
+		toCopy: store.Inventory{}, toSpread: store.Inventory{}, unlocated: store.Inventory{}, openCameras: cameraSet{},
+		isNeeded: map[mesh.NodeID]bool{}, lacksTarget: map[mesh.NodeID]bool{},
 	}
-	result.SeenAt, result.lacksTarget = map[media.CameraID]media.Timestamp{}, map[mesh.NodeID]bool{}
-	result.Lost, result.unlocated, result.Nodes = store.Inventory{}, store.Inventory{}, listWitnessedNodes(previous, nodes)
-	for camera, end := range archived.ExpiredBefore {
-		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
-	}
-	for camera, holders := range holdersByCamera {
-		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera), writableDomains: writableDomains, expectedDomains: expectedDomains}
+	var holders []*nodeState
+	for camera := range cameras {
+		holders = holders[:0]
+		for _, node := range nodes {
+			if len(node.current[camera])+len(node.unreadable[camera]) > 0 {
+				holders = append(holders, node)
+			}
+		}
+		if end := max(mergeExpiredBefore(camera, previous, nodes), archived.ExpiredBefore[camera]); end != 0 {
+			result.ExpiredBefore[camera] = end
+		}
+		c := cameraCopies{
+			camera: camera, holders: holders, expiry: policy(camera),
+			writableDomains: writableDomains, expectedDomains: expectedDomains, hasSeveralDomains: hasSeveralDomains,
+		}
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
@@ -87,13 +134,16 @@ func compareInventories(
 		c.expiry.Estimates = listEstimates(nodes, camera)
 		result.markNeededNodes(c, result.addCopies(c, self))
 		if archived.Spans != nil {
-			result.addUnarchived(removeExpired(slices.Clone(result.Readable[camera]).Remove(archived.Spans[camera]...), c.expiry))
+			unarchived := slices.Clone(result.Readable[camera]).Remove(archived.Spans[camera]...)
+			result.markOpen(camera, unarchived)
+			result.addUnarchived(removeExpired(unarchived, c.expiry))
 		}
 		findMissing := func(inventories []store.Inventory) (missing store.SpanSet) {
 			for _, inventory := range inventories {
 				missing = missing.Add(inventory[camera]...)
 			}
 			missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
+			result.markOpen(camera, missing)
 			return filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt)
 		}
 		missing, seenAt := findMissing(known), previous.ObservedAt
@@ -108,13 +158,9 @@ func compareInventories(
 	return result
 }
 
-func (n *nodeState) addToHolders(holdersByCamera map[media.CameraID][]*nodeState) {
-	for _, inventory := range []store.Inventory{n.current, n.unreadable} {
-		for camera := range inventory {
-			if !slices.Contains(holdersByCamera[camera], n) {
-				holdersByCamera[camera] = append(holdersByCamera[camera], n)
-			}
-		}
+func (r *redundancy) markOpen(camera media.CameraID, spans store.SpanSet) {
+	if len(spans) > 0 {
+		r.openCameras[camera] = struct{}{}
 	}
 }
 
@@ -169,6 +215,7 @@ type cameraCopies struct {
 	replaced store.SpanSet
 	// writableDomains are the failure domains that can take a copy, and expectedDomains those of the nodes that are expected back.
 	writableDomains, expectedDomains []string
+	hasSeveralDomains                bool
 }
 
 // removeUnverified returns archived without the frames whose object a holder that is out of service could not verify.
@@ -206,6 +253,14 @@ func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.S
 				r.toCopy[c.camera] = toCopy
 			}
 		}
+		if unspread := c.findUnspread(holder).Remove(deficit...); len(unspread) > 0 {
+			r.markOpen(c.camera, unspread)
+			if unspread = removeExpired(unspread, c.expiry); holder.id() == self && len(unspread) > 0 {
+				r.toSpread[c.camera] = unspread
+			}
+			r.singleDomainBytes += unspread.Bytes()
+		}
+		r.markOpen(c.camera, deficit)
 		deficit = removeExpired(deficit, c.expiry)
 		r.underReplicatedBytes += deficit.Bytes()
 		atRisk = atRisk.Add(deficit...)
@@ -274,6 +329,27 @@ func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 		}
 	}
 	return deficit
+}
+
+// findUnspread returns the settled frames that are on several nodes of holder's domain, of which it has the lowest ID, and in no other.
+func (c cameraCopies) findUnspread(holder *nodeState) (unspread store.SpanSet) {
+	isNeighbor := func(other *nodeState) bool {
+		return other != holder && other.isPermanent() && other.info.GetDomain() == holder.info.GetDomain()
+	}
+	if !c.hasSeveralDomains || !holder.isPermanent() || !slices.ContainsFunc(c.holders, isNeighbor) {
+		return nil
+	}
+	for _, other := range c.holders {
+		if isNeighbor(other) {
+			unspread = unspread.Add(intersectSpans(c.findSettled(holder), other.current[c.camera])...)
+		}
+	}
+	for _, other := range c.holders {
+		if isNeighbor(other) && other.id() < holder.id() || (other.isPermanent() || other.isExpectedBack) && other.info.GetDomain() != holder.info.GetDomain() {
+			unspread = unspread.Remove(other.current[c.camera]...)
+		}
+	}
+	return unspread.Remove(c.replaced...).Remove(holder.expired[c.camera]...)
 }
 
 // removeDrained returns spans without the frames that a draining node has outside domain, if another domain can take them.

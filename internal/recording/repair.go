@@ -37,7 +37,7 @@ const (
 // runRepair alternates between comparing inventories and copying what this node is responsible for. The
 // comparisons continue while a slow disk or target prolongs a pass.
 func (s *Service) runRepair(ctx context.Context) {
-	m := monitor{service: s, missingAtStart: s.latest.Load().catalog.Missing}
+	m := newMonitor(s)
 	r := repairer{
 		service: s, failedTargets: map[mesh.NodeID]bool{},
 		limiter: rate.NewLimiter(rate.Limit(s.config.RepairBytesPerSecond), maxRepairChunkBytes),
@@ -46,7 +46,8 @@ func (s *Service) runRepair(ctx context.Context) {
 	defer passes.Wait()
 	var passDone chan struct{} // nil while no pass runs
 	for round := 0; ; round++ {
-		toCopy, interval := m.runRound(ctx), s.config.InventoryInterval
+		toCopy, _ := m.runRound(ctx)
+		interval := s.config.InventoryInterval
 		if round < startupRoundCount && !s.latest.Load().isCaughtUp {
 			interval /= startupSpeedFactor
 		}

@@ -211,6 +211,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
 		next := request.Sequences.Start
 		holders := r.coverage.listHolders(next.ToRange())
+		r.service.sortByDistance(holders)
 		if _, isArchived := r.coverage.archived.Find(next); isArchived {
 			holders = append(holders, archiveHolder)
 		}

@@ -19,19 +19,19 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfir
 		return Deletion{}, fmt.Errorf("set retention of group %q: %w: period %v is under 1s", rule.Group, ErrInvalidArgument, rule.Period)
 	}
 	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
-		previous, hasRule := change.before.periods[rule.Group]
+		previous, hasRule := change.PeriodsBefore[rule.Group]
 		if hasRule && (rule.Period == 0 || rule.Period > previous) {
 			recorded, _ := s.cutoffs.Get(rule.Group)
-			change.cutoffOps = []control.Op{cutoffSchema.PutOp(rule.Group, max(recorded.Value, change.before.now.Add(-previous)))}
+			change.cutoffOps = []control.Op{cutoffSchema.PutOp(rule.Group, max(recorded.Value, change.Now.Add(-previous)))}
 		}
 		if rule.Period == 0 {
 			change.op = ruleSchema.DeleteOp(rule.Group)
 			return nil
 		}
 		change.op, change.mayDelete = ruleSchema.PutOp(rule.Group, rule), !hasRule || rule.Period < previous
-		change.after.periods[rule.Group] = rule.Period
+		change.PeriodsAfter[rule.Group] = rule.Period
 		// Footage of a camera that has changed its group can expire by the period of the other group.
-		change.maxHorizon = slices.Max(slices.Collect(maps.Values(change.after.periods)))
+		change.MaxHorizon = slices.Max(slices.Collect(maps.Values(change.PeriodsAfter)))
 		return nil
 	})
 }
@@ -41,8 +41,8 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfir
 func (s *Service) ResumeDeletion(ctx context.Context, isConfirmed bool) (Deletion, error) {
 	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
 		now := s.getClusterTime()
-		change.before.isPaused = s.describeDeletionPause(change.checkpoint) != ""
-		change.op, change.mayDelete = control.RestoreSchema.DeleteOp(""), change.before.isPaused
+		change.WasPaused = s.describeDeletionPause(change.checkpoint) != ""
+		change.op, change.mayDelete = control.RestoreSchema.DeleteOp(""), change.WasPaused
 		change.checkpoint = clockCheckpoint{Time: now, ConfirmedAt: now}
 		return nil
 	})

@@ -1,7 +1,7 @@
 // Package recording presents the stores of all nodes and the archive as one recording: replay, timelines, position
 // search and export. It also keeps two copies of every frame, and applies retention and legal holds.
 //
-// It imports media, store, archive, mesh and control. All methods of Service are safe for concurrent use. Run
+// It imports media, store, archive, mesh, control and record. All methods of Service are safe for concurrent use. Run
 // owns the goroutines that repair, apply retention, save the catalog, pace reads and maintain the archive.
 package recording
 
@@ -12,8 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +23,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -84,6 +83,8 @@ type Camera struct {
 	HasUnusedKey bool
 	// SharedKeyEnd is the time before which several devices may have captured, so that one's pause proves nothing.
 	SharedKeyEnd media.Timestamp
+	// Record is the camera's ownership record, or nil.
+	Record *record.Record
 }
 
 // Backlog is what a camera last said about the frames that it has not uploaded.
@@ -93,6 +94,8 @@ type Backlog struct {
 	Pending []media.TimeRange
 	// IdleSince is the time after which the camera has captured no main video, or zero if that is not known.
 	IdleSince media.Timestamp
+	// LastContact can be later than ReportedAt, since a camera that uploads on demand reports rarely.
+	LastContact media.Timestamp
 }
 
 // Service is one node's access to the recordings of the whole cluster.
@@ -120,9 +123,8 @@ type Service struct {
 	// verification is never nil.
 	verification  atomic.Pointer[archiveVerification]
 	expiredFrames expiredFrames
+	inventoryLog  *inventoryLog
 
-	// queries has the routes of endpoints.
-	queries            *http.ServeMux
 	archive            *archive.Archive
 	archiveRevision    atomic.Int64
 	stopArchiveWatch   func()
@@ -163,19 +165,19 @@ func New(config Config) (*Service, error) {
 	bootAnchors := control.TableConfig[bootAnchor]{Store: config.Control, Schema: bootAnchorSchema, Logger: config.Logger}
 	checkpoints := control.TableConfig[clockCheckpoint]{Store: config.Control, Schema: checkpointSchema, Logger: config.Logger}
 	s := &Service{
-		pacer:       newReadPacer(),
-		outages:     newOutageTracker(config.Mesh),
-		config:      config,
-		queries:     http.NewServeMux(),
-		archive:     config.Archive.Archive,
-		self:        config.Mesh.Self().Node,
-		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
-		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
-		cutoffs:     control.NewTable(control.TableConfig[media.Timestamp]{Store: config.Control, Schema: cutoffSchema, Logger: config.Logger}),
-		holds:       newHoldTable(config.Control),
-		keyframes:   keyframeCache{bounds: map[media.CameraID]map[media.Timestamp]keyframeBound{}},
-		replaySlots: semaphore.NewWeighted(config.MaxReplays),
-		exportSlots: semaphore.NewWeighted(config.MaxExports),
+		pacer:        newReadPacer(),
+		inventoryLog: newInventoryLog(),
+		outages:      newOutageTracker(config.Mesh),
+		config:       config,
+		archive:      config.Archive.Archive,
+		self:         config.Mesh.Self().Node,
+		nodes:        control.NewNodeTable(config.Control, config.Logger, nil),
+		rules:        control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
+		cutoffs:      control.NewTable(control.TableConfig[media.Timestamp]{Store: config.Control, Schema: cutoffSchema, Logger: config.Logger}),
+		holds:        newHoldTable(config.Control),
+		keyframes:    keyframeCache{bounds: map[media.CameraID]map[media.Timestamp]keyframeBound{}},
+		replaySlots:  semaphore.NewWeighted(config.MaxReplays),
+		exportSlots:  semaphore.NewWeighted(config.MaxExports),
 	}
 	s.clock = &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints),
 		nodeKey: fmt.Sprint(s.self), bootAnchors: control.NewTable(bootAnchors), readUptime: config.ReadUptime,
@@ -190,7 +192,7 @@ func New(config Config) (*Service, error) {
 			s.archiveRevision.Store(int64(entry.Revision))
 		}
 	})
-	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs())})
+	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs(), s.getSubcluster()), catalogVersion: 1})
 	s.verification.Store(&archiveVerification{IsPending: true})
 	s.metrics = newMetrics(s)
 	s.registerEndpoints()
@@ -217,22 +219,6 @@ func (s *Service) Run(ctx context.Context) error {
 	s.clock.bootAnchors.Close()
 	s.stopRestoreWatch()
 	return nil
-}
-
-// listStorageNodes returns the nodes that may hold recordings, sorted by ID.
-func (s *Service) listStorageNodes() []control.NodeInfo {
-	states := s.latest.Load().nodes
-	return slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool {
-		return node.VoterOnly && !slices.ContainsFunc(states, func(state *nodeState) bool { return state.id() == node.ID && state.hasFootage() })
-	})
-}
-
-func listNodeIDs(nodes []control.NodeInfo) []mesh.NodeID {
-	ids := make([]mesh.NodeID, len(nodes))
-	for i, node := range nodes {
-		ids[i] = node.ID
-	}
-	return ids
 }
 
 func (s *Service) getClusterTime() media.Timestamp {

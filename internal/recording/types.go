@@ -100,7 +100,7 @@ type RetentionRule struct {
 	Period time.Duration `json:"period_ns"`
 }
 
-// Status is the state of the cluster's recordings as one node last computed it.
+// Status is the state of a subcluster's recordings as one of its nodes last computed it, or the result of MergeStatuses.
 type Status struct {
 	// CheckedAt is the time up to which stored frames were compared. It is zero until then.
 	CheckedAt media.Timestamp `json:"checked_at"`
@@ -110,6 +110,10 @@ type Status struct {
 	RepairComplete bool `json:"repair_complete"`
 	// UnderReplicatedBytes estimates the footage with fewer than two such copies.
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
+	// DeferredBytes is the part of UnderReplicatedBytes that waits for a lost domain, since new video needs the free space.
+	DeferredBytes int64 `json:"deferred_bytes,omitempty"`
+	// SingleDomainBytes estimates the footage whose two copies are in one of several failure domains.
+	SingleDomainBytes int64 `json:"single_domain_bytes,omitempty"`
 	// UnavailableBytes estimates the footage that was seen earlier and is on no running node. It
 	// omits what was already missing when this node started.
 	UnavailableBytes int64 `json:"unavailable_bytes"`

@@ -131,6 +131,7 @@ func (d *disk) writeBatch(b *batch) (err error) {
 	d.mutex.Lock()
 	d.active.addExtents(extents, d.writer.size)
 	d.cameras.addExtents(extents)
+	d.markExtentsChanged(extents)
 	d.mutex.Unlock()
 	config := &d.store.config
 	if d.active.size >= config.SegmentBytes || d.active.extentCount >= maxSegmentExtents ||

@@ -69,6 +69,10 @@ type disk struct {
 	unreadable     unreadableSet
 	// unloadedSpans are the frames that were listed before their segments became impossible to load.
 	unloadedSpans Inventory
+	changes       changeSet
+	// recordedBytes is the size of the spans of cameras while isRecordedBytesCurrent is set.
+	recordedBytes          int64
+	isRecordedBytesCurrent bool
 
 	hasUnreadableExtents, isUnreadableUnsaved, hasReserveFile atomic.Bool
 	// unloadedSegmentCount counts the segment files that the last load could not read.
@@ -206,11 +210,15 @@ func (d *disk) getStatus() DiskStatus {
 		Directory: d.dataDirectory, TotalBytes: d.totalBytes.Load(), FreeBytes: d.freeBytes.Load(),
 		Full: d.isFull.Load(), Stalled: d.isStalled.Load(), Failed: d.isFailed.Load(), UnreadableFileCount: d.unloadedSegmentCount.Load(),
 	}
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	for _, record := range d.cameras {
-		status.RecordedBytes += record.spans.Bytes()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isRecordedBytesCurrent {
+		d.recordedBytes, d.isRecordedBytesCurrent = 0, true
+		for _, record := range d.cameras {
+			d.recordedBytes += record.spans.Bytes()
+		}
 	}
+	status.RecordedBytes = d.recordedBytes
 	return status
 }
 

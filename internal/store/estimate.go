@@ -136,5 +136,6 @@ func (d *disk) resolveTimeSources(t table) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.cameras.addEstimates(t.extents)
+	d.markExtentsChanged(t.extents)
 	return nil
 }

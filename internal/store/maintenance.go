@@ -146,6 +146,7 @@ func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 func (d *disk) applyDeletion(id segmentID, deleted deletion) {
 	d.mutex.Lock()
 	d.cameras.applyDeletion(deleted)
+	d.markExtentsChanged(deleted.extents)
 	d.mutex.Unlock()
 	d.setUnreadable(id, deleted.extents, false)
 }

@@ -105,7 +105,9 @@ func (d *disk) publishRecords(records cameraRecords, unloadedCount int64) {
 			records[camera] = record
 		}
 	}
+	d.markAllChanged()
 	d.cameras, d.unloadedSpans = records, unloaded
+	d.markAllChanged()
 	d.unloadedSegmentCount.Store(unloadedCount)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -163,19 +164,31 @@ type Contents struct {
 // ListContents answers from memory. A data directory is unreadable once it has failed, or has been stalled for longer
 // than maxStall.
 func (s *Store) ListContents(maxStall time.Duration) Contents {
-	contents := Contents{Readable: Inventory{}, Unreadable: Inventory{}}
+	contents := newContents()
 	for _, d := range s.disks {
 		d.mutex.RLock()
-		isWorking := !d.isFailed.Load() && (!d.isStalled.Load() || d.getBusyDuration() <= maxStall)
-		for camera := range d.cameras {
+		d.addToContents(&contents, maps.Keys(d.cameras), d.countsAsWorking(maxStall))
+		d.mutex.RUnlock()
+	}
+	return contents
+}
+
+func newContents() Contents { return Contents{Readable: Inventory{}, Unreadable: Inventory{}} }
+
+func (d *disk) countsAsWorking(maxStall time.Duration) bool {
+	return !d.isFailed.Load() && (!d.isStalled.Load() || d.getBusyDuration() <= maxStall)
+}
+
+// addToContents requires d.mutex.
+func (d *disk) addToContents(contents *Contents, cameras iter.Seq[media.CameraID], isWorking bool) {
+	for camera := range cameras {
+		if _, isListed := d.cameras[camera]; isListed {
 			readable, unreadable := d.splitSpans(camera, isWorking)
 			contents.Readable.addSpans(camera, readable)
 			contents.Unreadable.addSpans(camera, unreadable)
 		}
-		contents.IsIncomplete = contents.IsIncomplete || !isWorking || d.unloadedSegmentCount.Load() > 0
-		d.mutex.RUnlock()
 	}
-	return contents
+	contents.IsIncomplete = contents.IsIncomplete || !isWorking || d.unloadedSegmentCount.Load() > 0
 }
 
 // Inventory returns Contents.Readable.
@@ -218,15 +231,19 @@ func (s *Store) ListHistories() map[media.CameraID]CameraHistory {
 	histories := map[media.CameraID]CameraHistory{}
 	for _, d := range s.disks {
 		d.mutex.RLock()
-		for camera, record := range d.cameras {
-			if known := histories[camera]; len(record.estimates) > 0 || record.expiredBefore != 0 {
-				histories[camera] = CameraHistory{append(known.Estimates, record.estimates...),
-					max(known.ExpiredBefore, record.expiredBefore)}
-			}
-		}
+		d.addToHistories(histories, maps.Keys(d.cameras))
 		d.mutex.RUnlock()
 	}
 	return histories
+}
+
+// addToHistories requires d.mutex.
+func (d *disk) addToHistories(histories map[media.CameraID]CameraHistory, cameras iter.Seq[media.CameraID]) {
+	for camera := range cameras {
+		if known, record := histories[camera], d.cameras[camera]; len(record.estimates) > 0 || record.expiredBefore != 0 {
+			histories[camera] = CameraHistory{append(known.Estimates, record.estimates...), max(known.ExpiredBefore, record.expiredBefore)}
+		}
+	}
 }
 
 // CameraSummary describes what a node holds of one camera.

@@ -56,6 +56,7 @@ func (d *disk) setUnreadable(id segmentID, extents []extent, isUnreadable bool) 
 			continue
 		}
 		d.isUnreadableUnsaved.Store(true)
+		d.changes.addCamera(e.camera)
 		if !isUnreadable {
 			if delete(d.unreadable[e.camera], key); len(d.unreadable[e.camera]) == 0 {
 				delete(d.unreadable, e.camera)

@@ -1,0 +1,65 @@
+package recording
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// absence describes the storage nodes of this subcluster that have not answered a query.
+type absence struct {
+	// nodes leaves out those whose footage has been evacuated.
+	nodes       []control.NodeInfo
+	answerCount int
+	// isTransient is set if one that has not answered is not down.
+	isTransient bool
+	// isOneDomain is set if nodes has several, all in one domain, and the ownership records are current.
+	isOneDomain bool
+}
+
+func findAbsence[Response any](s *Service, view *clusterView, asked []control.NodeInfo, responses map[mesh.NodeID]Response) absence {
+	a := absence{answerCount: len(responses)}
+	for _, node := range asked {
+		if _, hasAnswered := responses[node.ID]; hasAnswered {
+			continue
+		}
+		if a.isTransient = a.isTransient || !s.outages.isDown(node.ID); !view.isEvacuated(node.ID) {
+			a.nodes = append(a.nodes, node)
+		}
+	}
+	a.isOneDomain = s.isOneDomain(a.nodes)
+	return a
+}
+
+// isOneDomain reports whether absent has several nodes, all in one domain. Without a quorum it is false, since that
+// domain may have the quorum, and pairs within itself that no record here shows.
+func (s *Service) isOneDomain(absent []control.NodeInfo) bool {
+	return len(absent) > 1 && len(control.ListDomains(absent)) == 1 && s.hasQuorum()
+}
+
+// isTolerable reports whether the nodes that answered hold a copy of every acknowledged frame whose copies were spread. Each such
+// frame was stored on two nodes in two domains, so one node or domain may be absent, unless another node may have lost its disk since.
+func (a absence) isTolerable(areAllCaughtUp bool) bool {
+	return a.answerCount > 0 && (len(a.nodes) == 0 || areAllCaughtUp && (len(a.nodes) == 1 || a.isOneDomain))
+}
+
+// isMajority reports whether at least as many nodes are absent as have answered.
+func (a absence) isMajority() bool { return len(a.nodes) >= a.answerCount }
+
+// hasPairWithin reports whether both members of an epoch of camera that may still run are among absent. Such a pair may have
+// acknowledged frames that no inventory has shown. It stays in the record until one of its members has sealed it.
+func (s *Service) hasPairWithin(camera media.CameraID, absent []control.NodeInfo) bool {
+	registration, _ := s.config.FindCamera(camera)
+	if len(absent) < 2 || registration.Record == nil {
+		return false
+	}
+	isAbsent := func(member mesh.Member) bool {
+		return slices.ContainsFunc(absent, func(node control.NodeInfo) bool { return node.ID == member.Node })
+	}
+	isWithin := func(pair record.Pair) bool { return isAbsent(pair.Owner) && isAbsent(pair.Replica) }
+	current := registration.Record
+	return isWithin(current.Pair) || isWithin(current.Previous) || slices.ContainsFunc(current.Unsealed, isWithin)
+}

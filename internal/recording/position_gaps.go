@@ -1,0 +1,188 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// PositionGap is the reason for which a search may lack positions that a camera has recorded.
+type PositionGap string
+
+// The values of PositionGap.
+const (
+	PositionsNoContact   PositionGap = "no_contact"
+	PositionsNotUploaded PositionGap = "not_uploaded"
+	PositionsExpired     PositionGap = "expired"
+	PositionsLost        PositionGap = "lost"
+	PositionsUnavailable PositionGap = "unavailable"
+)
+
+// positionGapRequest has what the reports of some cameras say about Times.
+type positionGapRequest struct {
+	Times   media.TimeRange
+	Cameras []uploadClaim
+}
+
+type uploadClaim struct {
+	_      struct{} `cbor:",toarray"`
+	Camera media.CameraID
+	// HasNoContact is set if the camera has been silent since before the end of the times.
+	HasNoContact bool
+	// Overdue are the times of which it may still have frames.
+	Overdue []media.TimeRange
+}
+
+func buildUploadClaim(camera media.CameraID, backlog Backlog, due media.TimeRange) uploadClaim {
+	claim := uploadClaim{Camera: camera, HasNoContact: max(backlog.ReportedAt, backlog.LastContact) < due.End}
+	if claim.HasNoContact || due.Start >= due.End {
+		return claim
+	}
+	for _, pending := range append(slices.Clip(backlog.Pending), media.TimeRange{Start: backlog.ReportedAt, End: allTimes.End}) {
+		if pending.Overlaps(due) {
+			claim.Overdue = append(claim.Overdue, intersectTimes(pending, due))
+		}
+	}
+	return claim
+}
+
+// FindPositionGaps returns, for each of cameras that has one, the reason for which a search that starts after this call may lack its
+// positions within times. It leaves out the last backlogReportDelay, whose positions every camera is still uploading. It
+// calls Config.GetBacklog for each camera.
+func (s *Service) FindPositionGaps(ctx context.Context, cameras []media.CameraID, times media.TimeRange) map[media.CameraID]PositionGap {
+	due := media.TimeRange{Start: times.Start, End: min(times.End, s.getClusterTime().Add(-backlogReportDelay))}
+	locator, own := s.newFootageLocator(), s.getSubcluster()
+	requests := map[control.SubclusterID]positionGapRequest{}
+	for _, camera := range cameras {
+		if registration, _ := s.config.FindCamera(camera); times.End <= registration.CreatedAt {
+			continue
+		}
+		// That subcluster asks the others that the record lists.
+		subcluster := own
+		if listed := locator.listSubclusters(camera); len(listed) > 0 && !slices.Contains(listed, own) {
+			subcluster = listed[int(camera)%len(listed)]
+		}
+		requests[subcluster] = positionGapRequest{times, append(requests[subcluster].Cameras, buildUploadClaim(camera, s.config.GetBacklog(ctx, camera), due))}
+	}
+	responses, errs := s.endpoints.positionGaps.callEach(ctx, requests)
+	gaps := map[media.CameraID]PositionGap{}
+	for _, response := range responses {
+		maps.Copy(gaps, response)
+	}
+	for subcluster := range errs {
+		for _, claim := range requests[subcluster].Cameras {
+			gaps[claim.Camera] = PositionsUnavailable
+		}
+	}
+	return gaps
+}
+
+// FindPositionGap is FindPositionGaps for one camera. It returns "" if there is no gap.
+func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
+	return s.FindPositionGaps(ctx, []media.CameraID{camera}, times)[camera]
+}
+
+// positionGapFinder answers one positionGapRequest.
+type positionGapFinder struct {
+	service    *Service
+	times      media.TimeRange
+	observedAt media.Timestamp
+	getExcerpt func(media.CameraID) excerpt
+	// unreachable are the nodes of the whole cluster that are.
+	unreachable []control.NodeInfo
+}
+
+func (s *Service) handlePositionGaps(ctx context.Context, request positionGapRequest) (map[media.CameraID]PositionGap, error) {
+	cameras := make([]media.CameraID, len(request.Cameras))
+	for i, claim := range request.Cameras {
+		cameras[i] = claim.Camera
+	}
+	finder := positionGapFinder{
+		service: s, times: request.Times, observedAt: s.latest.Load().catalog.ObservedAt, getExcerpt: s.fetchExcerpts(ctx, cameras...),
+		unreachable: control.FilterNodes(s.nodes.List(), func(node control.NodeInfo) bool { return !s.config.Mesh.IsReachable(node.ID) }),
+	}
+	// Some cameras need the archive or a timeline.
+	found := make([]PositionGap, len(cameras))
+	var next atomic.Int64
+	var group sync.WaitGroup
+	for range min(maxConcurrentTimelines, len(cameras)) {
+		group.Go(func() {
+			for i := int(next.Add(1)) - 1; i < len(cameras) && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
+				found[i] = finder.findGap(ctx, request.Cameras[i])
+			}
+		})
+	}
+	group.Wait()
+	gaps := map[media.CameraID]PositionGap{}
+	for i, gap := range found {
+		if gap != "" {
+			gaps[cameras[i]] = gap
+		}
+	}
+	return gaps, ctx.Err()
+}
+
+func (f *positionGapFinder) findGap(ctx context.Context, claim uploadClaim) PositionGap {
+	s, camera, times := f.service, claim.Camera, f.times
+	known := f.getExcerpt(camera)
+	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
+	fetchArchived := sync.OnceValue(func() archive.Summary {
+		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})
+		return summary
+	})
+	hasExpired := func(before media.Timestamp) bool {
+		return times.Start < before && len(subtractRanges(times, listTimesBefore(before), s.listKeptTimes(camera))) > 0
+	}
+	switch {
+	case hasExpired(known.ExpiredBefore),
+		s.getArchiveRevision() != 0 && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
+		return PositionsExpired
+	case claim.HasNoContact:
+		return PositionsNoContact
+	case known.isPartial:
+		return PositionsUnavailable
+	// A report has the times of whole spool segments, of which most may be stored.
+	case len(claim.Overdue) > 0 && len(subtractRanges(times, claim.Overdue, listSpanTimes(known.Readable, media.SeriesMain))) > 0:
+		return PositionsNotUploaded
+	}
+	return f.findLoss(ctx, camera, known, fetchArchived)
+}
+
+// findLoss checks whether the main series, which has the positions, is lost for a part of the times. A search asks this of every
+// camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames, or if both members
+// are unreachable. While the key was shared, another device than the one that reports may have what is not stored.
+func (f *positionGapFinder) findLoss(ctx context.Context, camera media.CameraID, known excerpt, fetchArchived func() archive.Summary) PositionGap {
+	s, times := f.service, f.times
+	registration, _ := s.config.FindCamera(camera)
+	sharedKeyTimes := listTimesBefore(registration.SharedKeyEnd)
+	var archived archive.Summary
+	cataloged := listTimesBefore(cmp.Or(f.observedAt, allTimes.End).Add(-backlogReportDelay))
+	if s.getArchiveRevision() != 0 && len(subtractRanges(times, cataloged, listSpanTimes(known.Readable, media.SeriesMain))) > 0 {
+		archived = fetchArchived()
+	}
+	readable := archived.Camera.Spans.Add(known.Readable...)
+	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
+		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(known.Missing...), media.SeriesMain), sharedKeyTimes)
+	if s.hasPairWithin(camera, f.unreachable) {
+		candidates = append(candidates, times)
+	}
+	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
+		return ""
+	}
+	switch timeline, err := s.Timeline(ctx, camera, times); {
+	case err != nil || len(listTimes(timeline, StateUnavailable)) > 0:
+		return PositionsUnavailable
+	case len(listTimes(timeline, StateLost)) > 0:
+		return PositionsLost
+	case slices.ContainsFunc(listTimes(timeline, StateUnknown), sharedKeyTimes[0].Overlaps):
+		return PositionsNoContact
+	}
+	return ""
+}
