@@ -27,6 +27,8 @@ func (r *localRun) runFault(ctx context.Context, action plan.Action) error {
 	switch action.Type {
 	case scenario.ArchiveOutage:
 		return r.runArchiveOutage(ctx, action)
+	case scenario.SiteLink:
+		return r.runSiteLinkEvent(ctx, action)
 	case scenario.NodeAdd:
 		return r.addNodes(ctx, action.Count)
 	}

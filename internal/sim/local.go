@@ -26,8 +26,10 @@ import (
 const (
 	// usageInterval bounds the CPU time and RSS that go unseen when a node crashes.
 	usageInterval = 250 * time.Millisecond
-	idleDelay     = 5 * time.Second
-	idleWindow    = 5 * time.Second
+	// videoBytesPerProxyWorker is the fleet's rate, per second, whose copies between nodes occupy about a third of a core.
+	videoBytesPerProxyWorker = 50e6
+	idleDelay                = 5 * time.Second
+	idleWindow               = 5 * time.Second
 )
 
 // Options are the settings of a local run that are not part of its scenario.
@@ -52,6 +54,7 @@ type localRun struct {
 	options           Options
 	cluster           *localcluster.Cluster
 	archive           *localArchive // nil if the scenario has none
+	siteLinks         *siteLinks    // nil if they have no effect
 	processes         []*localNode
 	snapshotDisksOnce func() error
 	// joinMutex makes nodes join in the order of their indexes, and guards startedCount.
@@ -116,7 +119,8 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 
 func (r *localRun) startCluster(ctx context.Context) (err error) {
 	spec := r.plan.Scenario
-	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
+	bytesPerSecond, _ := r.estimateSizes()
+	options := localcluster.Options{
 		Binary:           r.options.Binary,
 		Directory:        r.options.DataDirectory,
 		LogDirectory:     r.options.LogDirectory,
@@ -127,8 +131,14 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 		Partitionable:    spec.HasEvent(scenario.NodePartition),
 		Degradable:       spec.HasEvent(scenario.NodeDegrade),
 		Configure:        r.configureNode,
-	})
-	if err != nil {
+
+		MinProxyWorkerCount: int(bytesPerSecond / videoBytesPerProxyWorker),
+		OnProxyLag:          r.recordProxyLag,
+	}
+	if r.siteLinks = newSiteLinks(spec); r.siteLinks != nil {
+		options.FindSiteLink, options.HasSlowSiteLinks = r.siteLinks.findLink, r.siteLinks.hasRateLimit()
+	}
+	if r.cluster, err = localcluster.Start(ctx, options); err != nil {
 		return err
 	}
 	r.api, r.clientConfig = r.cluster.Client(), r.cluster.ClientConfig()
@@ -208,6 +218,9 @@ func (r *localRun) monitorNodes(ctx context.Context) error {
 				n.record.FinalCPUTime = cpuTime
 			}
 		})
+	}
+	if r.plan.Scenario.Sites != nil {
+		group.Go(func() { r.measureSiteTraffic(ctx) })
 	}
 	if !r.clock.waitUntil(ctx, r.plan.Measured.Start) {
 		return nil

@@ -83,8 +83,9 @@ type run struct {
 	pendingActionCount atomic.Int64
 	ownUsage           processUsage
 	ownCPUTime         time.Duration
-	lagMutex           sync.Mutex
-	lag                report.Distribution
+	// lagMutex guards the lag of the cameras' event loops and of the proxies, and the start of clock.
+	lagMutex      sync.Mutex
+	lag, proxyLag report.Distribution
 }
 
 func newRun(runPlan *plan.Plan, progress io.Writer) *run {
@@ -144,7 +145,7 @@ func (r *run) evaluateHistory() *check.Totals {
 	totals.Counts.Run = report.Run{Scenario: r.plan.Scenario.Name, Seed: int64(r.plan.Scenario.Seed), CPUCount: runtime.NumCPU()}
 	totals.Counts.Simulator = report.Simulator{
 		Cores:         r.ownCPUTime.Seconds() / float64(r.plan.Scenario.Duration),
-		LagMs:         r.lag.Summarize(),
+		LagMs:         r.summarizeLag(),
 		PeakRSSMiB:    report.ToMiB(peakRSSBytes),
 		SetupS:        r.history.Origin.Time().Sub(r.setupStart).Seconds(),
 		VerificationS: r.clock.now().Sub(r.history.End).Seconds(),

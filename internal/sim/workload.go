@@ -15,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
 	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/sim/report"
 )
 
 const progressInterval = 5 * time.Second
@@ -31,7 +32,9 @@ func (r *run) runWorkload(parent context.Context) error {
 			return nil
 		})
 	}
+	r.lagMutex.Lock()
 	r.clock, r.history.Origin = clock{media.Now()}, media.NewTimestamp(time.Now())
+	r.lagMutex.Unlock()
 
 	group.Go(func() error { return r.emulator.Run(ctx, r.clock.origin) })
 	for _, v := range r.viewers {
@@ -90,6 +93,22 @@ func (r *run) recordLag(scheduled media.Instant, lag time.Duration) {
 		defer r.lagMutex.Unlock()
 		r.lag.Add(lag)
 	}
+}
+
+// recordProxyLag takes a reading of media.Now, since the proxies also run during set-up.
+func (r *run) recordProxyLag(now media.Instant, lag time.Duration) {
+	r.lagMutex.Lock()
+	defer r.lagMutex.Unlock()
+	if r.history.Origin != 0 && r.plan.Measured.Contains(now-r.clock.origin) {
+		r.proxyLag.Add(lag)
+	}
+}
+
+// summarizeLag returns the lag of the cameras' event loops or of the proxies, whichever is worse.
+func (r *run) summarizeLag() *report.Percentiles {
+	r.lagMutex.Lock()
+	defer r.lagMutex.Unlock()
+	return report.SelectWorse(r.lag.Summarize(), r.proxyLag.Summarize())
 }
 
 func (r *run) printWorkloadProgress() {

@@ -23,6 +23,8 @@ import (
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/loopback"
 )
 
@@ -52,6 +54,14 @@ type Options struct {
 	Partitionable bool
 	// Degradable also passes the traffic of clients through proxies, which Port needs.
 	Degradable bool
+	// FindSiteLink, if set, returns the link from one node to another, or nil within a site. It implies Partitionable.
+	FindSiteLink func(from, to int) *link.SiteLink
+	// HasSlowSiteLinks must be set if a link between sites may have a rate limit.
+	HasSlowSiteLinks bool
+	// MinProxyWorkerCount raises the number of threads of the proxies, which otherwise follows NodeCount.
+	MinProxyWorkerCount int
+	// OnProxyLag is tcpproxy.Config.OnLag.
+	OnProxyLag func(now media.Instant, lag time.Duration)
 	// PlainHTTP serves the API without TLS, which a browser accepts on loopback with no warning.
 	PlainHTTP bool
 	// Configure, if set, may change each node's configuration before it is written.
@@ -174,7 +184,7 @@ func (c *Cluster) Close() error {
 	}
 	group.Wait()
 	if c.network != nil {
-		c.network.close()
+		c.network.proxy.Close()
 	}
 	if c.client != nil {
 		c.client.Close()

@@ -19,8 +19,10 @@ var apiAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // Node holds the properties of a node that do not change.
 type Node struct {
-	ID              control.NodeID
-	Name            string
+	ID   control.NodeID
+	Name string
+	// Address is the source and destination of the node's connections with other nodes.
+	Address         netip.Addr
 	IngestAddress   netip.AddrPort
 	BaseURL         string
 	DataDirectories []string
@@ -32,9 +34,11 @@ type Node struct {
 
 // createHosts gives each node its own loopback address, by which the proxies recognize the sender
 // of a connection. All APIs are on 127.0.0.1, where a browser shares its cookies between them.
-func (c *Cluster) createHosts() error {
-	if c.options.Partitionable || c.options.Degradable {
-		c.network = newNetwork()
+func (c *Cluster) createHosts() (err error) {
+	if c.options.Partitionable || c.options.Degradable || c.options.FindSiteLink != nil {
+		if c.network, err = newNetwork(c.options); err != nil {
+			return err
+		}
 	}
 	address := loopback.DrawSubnet()
 	var controlAddresses []string
@@ -47,31 +51,31 @@ func (c *Cluster) createHosts() error {
 		c.hosts = append(c.hosts, h)
 		controlAddresses = append(controlAddresses, h.config.Cluster.Advertise)
 	}
-	for _, h := range c.hosts {
+	for index, h := range c.hosts {
 		h.config.Cluster.JoinAddresses = controlAddresses[:c.options.NodeCount]
-		if err := c.addProxies(h); err != nil {
+		if err := c.addProxies(index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Cluster) addProxies(h *host) (err error) {
-	node := &h.config
+func (c *Cluster) addProxies(index int) (err error) {
+	node := &c.hosts[index].config
 	if c.network != nil {
-		err = errors.Join(c.addProxy(h, node.Cluster.Advertise, node.Cluster.Listen), c.addProxy(h, node.Mesh.Advertise, node.Mesh.Listen))
+		err = errors.Join(c.addProxy(index, node.Cluster.Advertise, node.Cluster.Listen), c.addProxy(index, node.Mesh.Advertise, node.Mesh.Listen))
 	}
 	if c.options.Degradable {
 		_, publicAddress, _ := strings.Cut(node.API.PublicURL, "://")
-		err = errors.Join(err, c.addProxy(h, publicAddress, node.API.Listen))
+		err = errors.Join(err, c.addProxy(index, publicAddress, node.API.Listen))
 	}
 	return err
 }
 
 func (c *Cluster) createHost(index int, address netip.Addr, ports *loopback.PortAllocator) (*host, error) {
 	name := fmt.Sprintf("node%d", index+1)
-	h := &host{address: address, Node: Node{
-		ID: control.NodeID(index + 1), Name: name, IngestAddress: ports.DrawPort(address),
+	h := &host{Node: Node{
+		ID: control.NodeID(index + 1), Name: name, Address: address, IngestAddress: ports.DrawPort(address),
 		DiskDirectory: filepath.Join(c.directory, name),
 		ConfigFile:    filepath.Join(c.directory, name+".yaml"),
 		LogFile:       filepath.Join(c.options.LogDirectory, name+".log"),

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -15,17 +16,26 @@ import (
 )
 
 // connectThroughProxy returns a cluster of two hosts, and the ends of a connection from the first
-// to the second.
-func connectThroughProxy(t *testing.T) (*Cluster, [2]net.Conn) {
-	c := &Cluster{network: newNetwork(), hosts: []*host{{address: netip.MustParseAddr("127.0.9.1")}, {address: netip.MustParseAddr("127.0.9.2")}}}
-	t.Cleanup(c.network.close)
+// to the second. siteLinks, if given, carry what each host sends.
+func connectThroughProxy(t *testing.T, siteLinks ...*link.SiteLink) (*Cluster, [2]net.Conn) {
+	options := Options{NodeCount: 2}
+	if len(siteLinks) > 0 {
+		options.FindSiteLink = func(from, _ int) *link.SiteLink { return siteLinks[from] }
+	}
+	network, err := newNetwork(options)
+	require.NoError(t, err)
+	t.Cleanup(network.proxy.Close)
+	c := &Cluster{options: options, network: network}
+	for _, address := range []string{"127.0.9.1", "127.0.9.2"} {
+		c.hosts = append(c.hosts, &host{Node: Node{Address: netip.MustParseAddr(address)}})
+	}
 	listener, err := net.Listen("tcp", "127.0.9.2:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	t.Cleanup(c.ports.ReleasePorts)
-	proxyAddress := c.ports.DrawPort(c.hosts[1].address).String()
-	require.NoError(t, c.addProxy(c.hosts[1], proxyAddress, listener.Addr().String()))
-	dialed, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: c.hosts[0].address.AsSlice()}}).Dial("tcp", proxyAddress)
+	proxyAddress := c.ports.DrawPort(c.hosts[1].Address).String()
+	require.NoError(t, c.addProxy(1, proxyAddress, listener.Addr().String()))
+	dialed, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: c.hosts[0].Address.AsSlice()}}).Dial("tcp", proxyAddress)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
@@ -83,4 +93,38 @@ func TestDegradedPortDelaysAndLimitsAStreamWithoutLoss(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(sent, received))
 	require.GreaterOrEqual(t, time.Since(start), 500*time.Millisecond)
+}
+
+func TestSiteLinkDelaysAndLimitsEachDirection(t *testing.T) {
+	links := []*link.SiteLink{{}, {}}
+	links[0].SetConditions(50*time.Millisecond, 40e6)
+	links[1].SetConditions(100*time.Millisecond, 0)
+	_, ends := connectThroughProxy(t, links...)
+	sent, start := make([]byte, 12_000_000), time.Now()
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
+	go func() {
+		_, _ = ends[0].Write(sent) // The comparison below finds a short write.
+		_ = ends[0].(*net.TCPConn).CloseWrite()
+	}()
+	go func() {
+		defer ends[1].Close()
+		_, _ = io.Copy(ends[1], ends[1])
+	}()
+	received, err := io.ReadAll(ends[0])
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(sent, received))
+	require.GreaterOrEqual(t, time.Since(start), 445*time.Millisecond)
+}
+
+func TestOverlappingSeparationsHoldACloseUntilAllAreHealed(t *testing.T) {
+	c, ends := connectThroughProxy(t)
+	healFirst, err := c.Isolate(0)
+	require.NoError(t, err)
+	healSecond, err := c.Separate([]int{1}, []int{0})
+	require.NoError(t, err)
+	require.NoError(t, ends[0].Close())
+	healFirst()
+	require.ErrorIs(t, readByte(t, ends[1], 100*time.Millisecond), os.ErrDeadlineExceeded)
+	healSecond()
+	require.ErrorIs(t, readByte(t, ends[1], time.Minute), io.EOF)
 }

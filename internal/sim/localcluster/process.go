@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -41,7 +40,6 @@ type Exit struct {
 type host struct {
 	Node
 	port    link.NodePort
-	address netip.Addr
 	config  config.Node
 	process atomic.Pointer[process] // the most recent one, which may have ended
 

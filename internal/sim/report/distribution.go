@@ -19,6 +19,14 @@ type Percentiles struct {
 	Max float64 `json:"max"`
 }
 
+// SelectWorse returns the figure with the higher 99th percentile. Either may be nil.
+func SelectWorse(a, b *Percentiles) *Percentiles {
+	if a == nil || b != nil && b.P99 > a.P99 {
+		return b
+	}
+	return a
+}
+
 // Distribution collects durations in constant memory. The zero value is empty.
 type Distribution struct {
 	microseconds *hdrhistogram.Histogram

@@ -45,9 +45,7 @@ func (c *FrameCounts) add(other FrameCounts) {
 
 func (s *Simulator) merge(other Simulator) {
 	s.Cores += other.Cores
-	if s.LagMs == nil || other.LagMs != nil && other.LagMs.P99 > s.LagMs.P99 {
-		s.LagMs = other.LagMs
-	}
+	s.LagMs = SelectWorse(s.LagMs, other.LagMs)
 	s.PeakRSSMiB = max(s.PeakRSSMiB, other.PeakRSSMiB)
 	s.SetupS = max(s.SetupS, other.SetupS)
 	s.VerificationS = max(s.VerificationS, other.VerificationS)
