@@ -27,6 +27,7 @@ type downstream struct {
 // subscription then waits until this node learns that it is the owner.
 func (s *stream) handleSubscribe(now media.Instant, from mesh.NodeID, request *record) {
 	if request.epoch < s.epoch {
+		s.sendRoute(from)
 		return
 	}
 	index := slices.IndexFunc(s.downstreams, func(d downstream) bool { return d.node == from })

@@ -26,7 +26,8 @@ type Transport interface {
 	Self() mesh.Member
 	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
 	Handle(kind mesh.Kind, handler mesh.Handler)
-	Peers() []mesh.PeerState
+	Links() []mesh.PeerState
+	IsIsolated() bool
 	IsDegraded() bool
 	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }
@@ -37,6 +38,8 @@ type Config struct {
 	// CacheBytes limits the cached frames of all cameras. At 1.5 Mbit/s in 2 s GOPs, an owned camera
 	// needs about 200 kB on average and a watched one 400 kB. Unwatched cameras are evicted first.
 	CacheBytes int64
+	// OnDemandChange, unless it is nil, is called after the result of Hub.Demand has changed. It must not block or call the Hub.
+	OnDemandChange func(media.CameraID)
 	// Now reads the monotonic clock. Nil means media.Now.
 	Now        func() media.Instant
 	Logger     *slog.Logger
@@ -51,13 +54,17 @@ type Hub struct {
 
 	cachedBytes        atomic.Int64
 	lastSubscriptionID atomic.Uint32
+	// Only Tick uses tickCount.
+	tickCount int
 
 	// alertMutex is locked before a stream's mutex.
 	alertMutex sync.Mutex
 	alerted    []media.CameraID
 
 	// mutex is locked after a stream's mutex.
-	mutex   sync.RWMutex
+	mutex sync.RWMutex
+	// routes holds the argument of each camera's last SetRoute. Only a camera that is in use here has a stream.
+	routes  map[media.CameraID]route
 	streams media.CameraMap[stream]
 	// streamList holds the values of streams. Its elements are never overwritten, so a copy needs no lock.
 	streamList []*stream
@@ -71,7 +78,7 @@ func New(config Config) (*Hub, error) {
 	if config.Now == nil {
 		config.Now = media.Now
 	}
-	h := &Hub{config: config, self: config.Mesh.Self().Node}
+	h := &Hub{config: config, self: config.Mesh.Self().Node, routes: map[media.CameraID]route{}}
 	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
 	// An owner may still hold the subscription IDs of this node's previous process.
 	h.lastSubscriptionID.Store(rand.Uint32())
@@ -90,7 +97,7 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	now := h.config.Now()
 	s := h.lockStream(delivery.Camera)
 	defer s.mutex.Unlock()
-	s.setRoute(now, epoch, h.self)
+	s.setRoute(now, route{epoch: epoch, owner: h.self})
 	if epoch < s.epoch {
 		h.metrics.staleFrames.Inc()
 		return
@@ -102,14 +109,6 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 		Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, sourceDelay: delivery.SourceDelay, arrivedAt: now,
 		retainedBytes: delivery.RetainedBytes,
 	})
-}
-
-// SetRoute records that owner, which is zero for none, owns camera in epoch. An epoch that is not
-// above the known one is ignored.
-func (h *Hub) SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID) {
-	s := h.lockStream(camera)
-	defer s.mutex.Unlock()
-	s.setRoute(h.config.Now(), epoch, owner)
 }
 
 // SetConnected records whether camera's agent is in contact with this node, its owner.
@@ -136,9 +135,15 @@ func (h *Hub) SetAlerted(cameras []media.CameraID) {
 
 // RemoveCamera frees the state of a deleted camera, once its last viewer has left.
 func (h *Hub) RemoveCamera(camera media.CameraID) {
-	s := h.lockStream(camera)
-	defer s.mutex.Unlock()
-	s.isDeleted = true
+	h.mutex.Lock()
+	delete(h.routes, camera)
+	s := h.streams.Get(camera)
+	h.mutex.Unlock()
+	if s != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.isDeleted = true
+	}
 }
 
 // Demand returns what camera's viewers need: those on this node, and on other nodes through this one.
@@ -149,13 +154,10 @@ func (h *Hub) Demand(camera media.CameraID) media.Demand {
 	return 0
 }
 
-// IsIsolated reports whether this node has peers and reaches none of them.
-func (h *Hub) IsIsolated() bool { return mesh.IsIsolated(h.config.Mesh.Peers()) }
-
 // CheckHealth returns why viewers should use another node whatever they watch, or nil.
 func (h *Hub) CheckHealth() error {
 	switch {
-	case h.IsIsolated():
+	case h.config.Mesh.IsIsolated():
 		return errors.New("this node reaches no other node")
 	case h.config.Mesh.IsDegraded():
 		return errors.New("this node is much slower than the other nodes")
@@ -183,6 +185,7 @@ func (h *Hub) Tick(now media.Instant) {
 	h.mutex.RLock()
 	streams := h.streamList
 	h.mutex.RUnlock()
+	h.tickCount++
 	renewals := map[mesh.NodeID][]byte{}
 	var hasRemoved bool
 	for _, s := range streams {
@@ -191,7 +194,10 @@ func (h *Hub) Tick(now media.Instant) {
 		if s.upstream != nil {
 			renewals[s.owner] = s.appendSubscribe(renewals[s.owner])
 		}
-		if s.isObsolete() {
+		if s.upstream != nil && s.hasReplicaToFollow() && h.tickCount%followTicks == 0 {
+			renewals[s.replica] = s.appendFollow(renewals[s.replica])
+		}
+		if s.isObsolete(now) {
 			h.removeStream(s)
 			hasRemoved = true
 		}
@@ -200,16 +206,16 @@ func (h *Hub) Tick(now media.Instant) {
 	if hasRemoved {
 		h.compactStreamList()
 	}
-	for _, owner := range slices.Sorted(maps.Keys(renewals)) {
-		h.config.Mesh.Send(owner, mesh.KindFanoutControl, renewals[owner])
+	for _, member := range slices.Sorted(maps.Keys(renewals)) {
+		h.config.Mesh.Send(member, mesh.KindFanoutControl, renewals[member])
 	}
 }
 
-// isReachedOnlyByPeers reports whether this node cannot reach node while one of its peers can.
+// isReachedOnlyByPeers reports whether this node's link to node has failed while a node that it reaches can reach it.
 func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
-	peers := h.config.Mesh.Peers()
-	isReachable := slices.ContainsFunc(peers, func(peer mesh.PeerState) bool { return peer.Reachable && peer.Member.Node == node })
-	return node != h.self && !isReachable && mesh.IsReachedByPeer(peers, node)
+	links := h.config.Mesh.Links()
+	link, exists := mesh.FindState(links, node)
+	return exists && !link.Reachable && !link.IsConnecting && mesh.IsReachedByPeer(links, node)
 }
 
 func (h *Hub) findStream(camera media.CameraID) *stream {
@@ -238,7 +244,7 @@ func (h *Hub) getOrCreateStream(camera media.CameraID) *stream {
 	defer h.mutex.Unlock()
 	s := h.streams.Get(camera)
 	if s == nil {
-		s = &stream{hub: h, camera: camera}
+		s = &stream{hub: h, camera: camera, route: h.routes[camera]}
 		h.streams.Set(camera, s)
 		h.streamList = append(h.streamList, s)
 	}

@@ -16,12 +16,15 @@ const (
 type recordType uint8
 
 const (
-	// recordSubscribe starts or renews a subscription. The other types answer it.
+	// recordSubscribe starts or renews a subscription. The next three types answer it.
 	recordSubscribe recordType = iota + 1
 	recordFrame
 	// recordConnected and recordOffline give the camera's state, after all cached frames.
 	recordConnected
 	recordOffline
+	// recordFollow asks a replica for a recordRoute at the next epoch. That also answers any request of an earlier epoch.
+	recordFollow
+	recordRoute
 )
 
 // record is the unit of the protocol between hubs. A mesh message holds one or more, and the mesh
@@ -33,6 +36,8 @@ type record struct {
 	recordType     recordType
 	camera         media.CameraID
 	subscriptionID uint32
+	// owner and replica are encoded instead of subscriptionID in recordRoute.
+	owner, replica mesh.NodeID
 	epoch          media.Epoch
 	// demand is that of the subscriber's viewers, in recordSubscribe.
 	demand media.Demand
@@ -49,7 +54,7 @@ type record struct {
 func (r *record) appendHeader(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.recordType))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.camera))
-	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID)
+	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID|uint32(r.owner)<<16|uint32(r.replica))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.epoch))
 	if r.recordType == recordFrame {
 		buffer = append(buffer, byte(r.sourceDelay))
@@ -85,7 +90,9 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 		parsed.frame, rest, err = media.ParseFrame(rest)
 	case recordSubscribe:
 		parsed.demand = media.Demand(data[13])
-	case recordConnected, recordOffline:
+	case recordRoute:
+		parsed.owner, parsed.replica, parsed.subscriptionID = mesh.NodeID(parsed.subscriptionID>>16), mesh.NodeID(parsed.subscriptionID), 0
+	case recordConnected, recordOffline, recordFollow:
 	default:
 		err = fmt.Errorf("parse fan-out record: type %d is unknown", parsed.recordType)
 	}
@@ -102,9 +109,14 @@ func (h *Hub) handleMessage(from mesh.Member, message []byte) {
 			return
 		}
 		s := h.lockStream(received.camera)
-		if received.recordType == recordSubscribe {
+		switch received.recordType {
+		case recordSubscribe:
 			s.handleSubscribe(now, from.Node, &received)
-		} else {
+		case recordFollow:
+			s.handleFollow(now, from.Node, &received)
+		case recordRoute:
+			s.handleRoute(now, &received)
+		default:
 			received.frame.SetBuffer(buffer)
 			s.handleUpstreamRecord(now, from, &received)
 		}

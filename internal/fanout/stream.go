@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -35,8 +34,7 @@ type stream struct {
 	demand atomic.Uint32
 
 	mutex sync.Mutex
-	epoch media.Epoch
-	owner mesh.NodeID
+	route
 	// agentConnected is what this node's ingest reported. It has meaning only on the owner.
 	agentConnected bool
 	isAlerted      bool
@@ -48,6 +46,7 @@ type stream struct {
 	watchedUntil media.Instant
 	cursors      []*cursor
 	downstreams  []downstream
+	followers    []follower
 	meter        feedMeter
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
@@ -61,21 +60,6 @@ func (s *stream) isOffline() bool {
 		return s.upstream.offline
 	}
 	return !s.isOwned() || !s.agentConnected
-}
-
-func (s *stream) setRoute(now media.Instant, epoch media.Epoch, owner mesh.NodeID) {
-	if epoch <= s.epoch {
-		return
-	}
-	s.epoch, s.owner, s.upstream = epoch, owner, nil
-	s.lingerUntil = now.Add(lingerDuration)
-	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return d.epoch < epoch })
-	s.updateDemand(now)
-	if len(s.cursors) > 0 {
-		s.subscribeUpstream(now)
-		s.wakeCursors()
-	}
-	s.serveDownstreams()
 }
 
 func (s *stream) loadDemand() media.Demand { return media.Demand(s.demand.Load()) }
@@ -99,11 +83,15 @@ func (s *stream) updateDemand(now media.Instant) {
 	if demand != previous && s.upstream != nil {
 		s.sendSubscribe()
 	}
+	if onChange := s.hub.config.OnDemandChange; demand != previous && onChange != nil {
+		onChange(s.camera)
+	}
 }
 
 // isObsolete reports whether the stream holds nothing that a new one would lack.
-func (s *stream) isObsolete() bool {
-	return s.loadDemand() == 0 && (s.isDeleted || s.epoch == 0 && !s.agentConnected)
+func (s *stream) isObsolete(now media.Instant) bool {
+	return s.loadDemand() == 0 && (s.isDeleted || !s.agentConnected && now >= s.lingerUntil && len(s.followers) == 0) &&
+		!slices.ContainsFunc(s.caches[:], func(c cache) bool { return len(c.entries) > 0 })
 }
 
 // appendEntry caches a frame and passes it on, unless its sequence is not new.
@@ -172,8 +160,9 @@ func startsWithRecentLowRateGOP(entries []entry, limit media.Instant) bool {
 // expireUnused ends the subscriptions that nobody renews or reads, and drops old frames.
 func (s *stream) expireUnused(now media.Instant) {
 	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return now > d.expiresAt })
+	s.followers = slices.DeleteFunc(s.followers, func(f follower) bool { return now > f.expiresAt })
 	s.updateDemand(now)
-	isUnused := s.isObsolete() || !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0
+	isUnused := s.isDeleted && s.loadDemand() == 0 || !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0
 	for _, series := range media.SeriesByPriority {
 		if isUnused {
 			s.upstream = nil

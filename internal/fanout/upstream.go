@@ -30,6 +30,9 @@ func (s *stream) subscribeUpstream(now media.Instant) {
 	}
 	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: true}
 	s.sendSubscribe()
+	if s.hasReplicaToFollow() {
+		s.hub.config.Mesh.Send(s.replica, mesh.KindFanout, s.appendFollow(nil))
+	}
 }
 
 func (s *stream) isLoading() bool { return s.upstream != nil && s.upstream.loading }

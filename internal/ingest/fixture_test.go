@@ -48,10 +48,10 @@ type fixture struct {
 // fakeFanout discards a shard's effects.
 type fakeFanout struct{}
 
-func (fakeFanout) Publish(media.Epoch, media.Delivery)               {}
-func (fakeFanout) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}
-func (fakeFanout) RemoveCamera(media.CameraID)                       {}
-func (fakeFanout) SetConnected(media.CameraID, bool)                 {}
+func (fakeFanout) Publish(media.Epoch, media.Delivery)                        {}
+func (fakeFanout) SetRoute(_ media.CameraID, _ media.Epoch, _, _ mesh.NodeID) {}
+func (fakeFanout) RemoveCamera(media.CameraID)                                {}
+func (fakeFanout) SetConnected(media.CameraID, bool)                          {}
 
 func newFixture(t *testing.T) *fixture {
 	clusterKey := wire.NewPrivateKey()
@@ -72,7 +72,6 @@ func newFixture(t *testing.T) *fixture {
 				Demand:        func(media.CameraID) media.Demand { return media.DemandWatched },
 				Health:        func() mesh.Health { return mesh.Health{} },
 				LacksQuorum:   func() bool { return false },
-				Addresses:     func() []string { return nil },
 				ListAddresses: func(media.CameraID) []string { return nil },
 				Logger:        slog.New(slog.DiscardHandler),
 			},

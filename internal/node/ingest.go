@@ -14,10 +14,11 @@ func (n *node) getIngestAddresses() []string { return *n.ingestAddresses.Load() 
 
 func (n *node) buildFanout() (err error) {
 	if n.hub, err = fanout.New(fanout.Config{
-		Mesh:       n.mesh,
-		CacheBytes: n.budget.fanout,
-		Logger:     n.logger,
-		Registerer: n.registry,
+		Mesh:           n.mesh,
+		CacheBytes:     n.budget.fanout,
+		OnDemandChange: func(camera media.CameraID) { n.ingest.ReviewCameras([]media.CameraID{camera}) },
+		Logger:         n.logger,
+		Registerer:     n.registry,
 	}); err != nil {
 		return err
 	}
@@ -42,7 +43,6 @@ func (n *node) buildIngest() (err error) {
 			Demand:          n.hub.Demand,
 			Health:          n.getHealth,
 			LacksQuorum:     n.lacksQuorum,
-			Addresses:       n.getIngestAddresses,
 			ListAddresses:   func(camera media.CameraID) []string { return n.ownership.ListAddresses(camera) },
 			UploadDirective: n.getUploadDirective,
 			OwnAddress:      n.cluster.Self().IngestAddress,

@@ -41,6 +41,9 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 			defer context.AfterFunc(ctx, cancel)()
 			return s.commitEdits(caller, ops)
 		}
+		if err := s.bindMembers(ctx, request.NewPairs); err != nil {
+			return nil, err
+		}
 		return s.config.Control.CommitEach(ctx, ops)
 	}
 	keys := make([]string, len(request.Cameras))
@@ -53,6 +56,20 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 		results[index].Entry = entry
 	}
 	return results, err
+}
+
+// bindMembers fixes the members of proposals in their subclusters. It needs no request for nodes that have had a camera.
+func (s *Service) bindMembers(ctx context.Context, proposals []*Record) error {
+	members := map[control.SubclusterID][]control.NodeID{}
+	for _, proposal := range proposals {
+		members[proposal.Subcluster] = append(members[proposal.Subcluster], proposal.Owner.Node, proposal.Replica.Node)
+	}
+	for subcluster, nodes := range members {
+		if err := s.nodes.Bind(ctx, subcluster, nodes...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // commitEdits has the result of CommitEach, but applies all ops whose conditions hold in one Commit, together with the

@@ -58,6 +58,12 @@ func (s *Service) registerMetrics() {
 		func(v statistics) uint64 { return v.control.FailedRequests })
 	addCounter("malformed_messages_total", "Messages from other nodes that could not be decoded.", nil,
 		func(v statistics) uint64 { return v.control.MalformedMessages })
+	addCounter("dropped_messages_total", "Messages from other nodes that found the queue full.", nil,
+		func(statistics) uint64 { return s.droppedMessages.Load() })
+	addCounter("announcements_total", "Records that this node sent to other nodes ahead of their watch.", nil,
+		func(v statistics) uint64 { return v.control.Announcements })
+	addCounter("evaluations_total", "Checks of whether a camera's record should change.", nil,
+		func(v statistics) uint64 { return v.control.Evaluations })
 
 	addGauge("owned_cameras", "Cameras that this node owns.", func(v statistics) int64 { return int64(v.load.Owned) })
 	addGauge("replicated_cameras", "Cameras for which this node is the replica.",

@@ -24,11 +24,9 @@ const (
 
 // Service is one process's ownership and replication.
 type Service struct {
-	config    Config
-	nodes     *control.NodeTable
-	stopWatch func()
-	// records maps each media.CameraID to its *Record, which is nil after a deletion.
-	records     sync.Map
+	config      Config
+	nodes       *control.NodeTable
+	stopWatch   func()
 	topology    atomic.Pointer[placement.Topology]
 	isViewStale atomic.Bool
 	// wakeup tells Run of new input.
@@ -37,7 +35,8 @@ type Service struct {
 	reportMutex sync.Mutex // A leaf lock.
 	reports     []coordinator.Report
 	// messages wait for Run, because the event loop must not wait for mutex.
-	messages chan queuedMessage
+	messages        chan queuedMessage
+	droppedMessages atomic.Uint64
 
 	// mutex is taken after the control store's watch lock, and before the locks of the mesh queues and the shards'
 	// inboxes.
@@ -67,15 +66,21 @@ func New(config Config) *Service {
 		s.invalidateView()
 	})
 	s.stopWatch = config.Control.Watch(record.KeyPrefix, s.applyUpdate)
-	config.Mesh.OnPeerChange(func(mesh.PeerState) { s.invalidateView() })
-	config.Mesh.Handle(mesh.KindOwnership, func(from mesh.Member, message []byte) {
-		select {
-		case s.messages <- queuedMessage{from, message}:
-			wait.Notify(s.wakeup)
-		default:
-		}
-	})
+	config.Mesh.OnNodeChange(func(mesh.PeerState) { s.invalidateView() })
+	config.Mesh.OnLinkChange(func(mesh.PeerState) { s.invalidateView() })
+	for _, kind := range coordinator.MessageKinds {
+		config.Mesh.Handle(kind, s.queueMessage)
+	}
 	return s
+}
+
+func (s *Service) queueMessage(from mesh.Member, message []byte) {
+	select {
+	case s.messages <- queuedMessage{from, message}:
+		wait.Notify(s.wakeup)
+	default:
+		s.droppedMessages.Add(1)
+	}
 }
 
 // Run drives timeouts and control store requests until ctx ends.
@@ -116,11 +121,10 @@ func (s *Service) runStep(step func(now media.Instant)) {
 	step(media.Now())
 	effects := s.coordinator.TakeEffects()
 	for _, update := range effects.Updates {
-		s.records.Store(update.Camera, update.Record)
 		s.config.ApplyUpdate(update)
 	}
 	for _, message := range effects.Messages {
-		s.config.Mesh.Send(message.To, mesh.KindOwnership, message.Body)
+		s.config.Mesh.Send(message.To, message.Kind, message.Body)
 	}
 	s.queuedRequests = append(s.queuedRequests, effects.Requests...)
 	for _, complete := range effects.Completions {
@@ -133,7 +137,9 @@ func (s *Service) runTick() (nextTickAt media.Instant) {
 	s.runStep(func(now media.Instant) {
 		if s.isViewStale.Swap(false) || health != s.health || now.Sub(s.observedAt) > observationInterval {
 			s.health, s.observedAt = health, now
-			s.coordinator.ApplyObservation(now, placement.Observation{Nodes: s.nodes.List(), Peers: s.config.Mesh.Peers(), Health: health})
+			s.coordinator.ApplyObservation(now, placement.Observation{
+				Nodes: s.nodes.List(), Peers: s.config.Mesh.ListNodeStates(), Links: s.config.Mesh.Links(), Health: health,
+			})
 		}
 		for range len(s.messages) {
 			message := <-s.messages
@@ -164,8 +170,7 @@ func (s *Service) invalidateView() {
 
 // Lookup returns the newest known record of camera. It takes no lock and needs no quorum.
 func (s *Service) Lookup(camera media.CameraID) (*Record, bool) {
-	stored, _ := s.records.Load(camera)
-	committed, _ := stored.(*Record)
+	committed := s.coordinator.Lookup(camera)
 	return committed, committed != nil
 }
 

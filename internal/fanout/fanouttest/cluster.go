@@ -64,7 +64,7 @@ func Run(t *testing.T, cacheBytes int64, test func(*testing.T, *Cluster)) {
 // SetRoute tells every hub the owner of camera.
 func (c *Cluster) SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID) {
 	for _, hub := range c.Hubs {
-		hub.SetRoute(camera, epoch, owner)
+		hub.SetRoute(camera, epoch, owner, 0)
 	}
 }
 

@@ -124,7 +124,9 @@ func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	return l.state != LinkFull
 }
 
-func (t transport) Peers() (peers []mesh.PeerState) {
+func (t transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
+
+func (t transport) Links() (peers []mesh.PeerState) {
 	reachable := t.network.listReachable(t.node)
 	for peer := mesh.NodeID(1); peer <= NodeCount; peer++ {
 		if peer != t.node {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -149,9 +148,9 @@ func (c *camera) grantAttempt(a *attempt, t negotiatedParameters) {
 		OwnerNode:    uint16(s.self.Node),
 		OwnerProcess: uint64(s.self.Process),
 		OwnerAddress: s.config.OwnAddress,
-		NodeCount:    uint8(min(len(s.peers)+1, math.MaxUint8)),
+		NodeCount:    uint8(min(len(s.nodes)+1, math.MaxUint8)),
 	}
-	welcome.AllowsLargePackets = !slices.ContainsFunc(s.peers, func(peer mesh.PeerState) bool { return peer.IsOutdated })
+	welcome.AllowsLargePackets = true
 	welcome.SetResumeAfter(t.grant.LastLive)
 	welcome.ClusterTime, welcome.TimeUncertainty = s.config.Network.ClusterTime()
 	if keys := c.answerAttempt(a, welcome); keys != nil {

@@ -23,6 +23,8 @@ type datagram struct {
 	header    wire.Header
 	route     route
 	arrivedAt media.Instant
+	// epoch is that of the record by which the last node chose this one.
+	epoch media.Epoch
 }
 
 // ReceiveDatagram takes a datagram from this node's socket. The next Poll handles or relays a copy.
@@ -34,7 +36,12 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		return
 	}
 	d := datagram{data: received.Data, header: header, route: route{s.self.Node, received.From}, arrivedAt: received.ArrivedAt}
-	e, kind := s.entries.Get(header.Camera), mesh.KindUrgentUplink
+	e, kind := s.findEntry(header.Camera), mesh.KindUrgentUplink
+	if e.hasOwner() {
+		if d.epoch = e.Epoch; s.now >= e.nextPairCheckAt {
+			s.checkPair(e)
+		}
+	}
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
 	}
@@ -70,58 +77,6 @@ func (s *Shard) forwardDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
 	}
 }
 
-// chooseHandler returns the node that answers the camera of e, which may be nil. It returns zero if this node
-// should stay silent, so that the agent moves the path to another edge.
-func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
-	if s.isPartitioned || s.lacksQuorum && !s.hasWorkingPair(e) {
-		return 0
-	}
-	if !e.hasOwner() {
-		return s.self.Node
-	}
-	// The replica of a failed owner is about to take over. Its handshake overlaps the compare-and-swap.
-	for _, member := range [...]mesh.Member{e.Owner, e.Replica} {
-		if s.findHealth(member) != nil {
-			return member.Node
-		}
-	}
-	return 0
-}
-
-// hasWorkingPair reports whether the epoch of e, which may be nil, can serve its camera with no change of the record.
-func (s *Shard) hasWorkingPair(e *entry) bool {
-	return e.hasOwner() && e.agentEpoch <= e.Epoch && s.findHealth(e.Owner) != nil && s.findHealth(e.Replica) != nil
-}
-
-// findHealth returns nil unless member is this process or a reachable one.
-func (s *Shard) findHealth(member mesh.Member) *mesh.Health {
-	if member == s.self {
-		return &s.health
-	}
-	if peer := s.findReachablePeer(member); peer != nil {
-		return &peer.Health
-	}
-	return nil
-}
-
-func (s *Shard) findReachablePeer(member mesh.Member) *mesh.PeerState {
-	for index := range s.peers {
-		if peer := &s.peers[index]; peer.Member == member && peer.Reachable {
-			return peer
-		}
-	}
-	return nil
-}
-
-// isOwnerLate reports whether the owner of e, which may be nil, has missed heartbeats and is not yet suspected.
-func (s *Shard) isOwnerLate(e *entry) bool {
-	if !e.hasOwner() || e.Owner == s.self {
-		return false
-	}
-	owner := s.findReachablePeer(e.Owner)
-	return owner != nil && owner.IsLate
-}
-
 // prepareTakeover answers a datagram on the replica of a late owner. The Hello then waits here for the takeover.
 func (s *Shard) prepareTakeover(e *entry, d *datagram) {
 	if d.header.Type == wire.TypeData {
@@ -131,8 +86,6 @@ func (s *Shard) prepareTakeover(e *entry, d *datagram) {
 		s.handleHello(e, d)
 	}
 }
-
-func (e *entry) hasOwner() bool { return e != nil && e.IsAssigned() }
 
 func (e *entry) hasSession(id wire.SessionID) bool {
 	return e != nil && e.camera != nil && e.camera.session != nil && e.camera.session.keys.ID() == id
@@ -153,11 +106,15 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	delay := s.now.Sub(d.arrivedAt)
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
-	switch e := s.entries.Get(d.header.Camera); {
+	e := s.findEntry(d.header.Camera)
+	if e != nil && d.epoch < e.Epoch {
+		s.informEdge(e, d.route.edge)
+	}
+	switch {
 	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && !s.lacksQuorum:
 		s.prepareTakeover(e, d)
 	case !s.isHandler(e, d):
-		s.group.CountDrops(DropNoOwner, 1)
+		s.forwardToHandler(e, d, wasDeferred)
 	case d.header.Type == wire.TypeHello:
 		s.handleHello(e, d)
 	case d.header.Type != wire.TypeData:

@@ -55,7 +55,7 @@ type Outputs struct {
 // Fanout is the part of fanout.Hub that receives effects.
 type Fanout interface {
 	Publish(media.Epoch, media.Delivery)
-	SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID)
+	SetRoute(camera media.CameraID, epoch media.Epoch, owner, replica mesh.NodeID)
 	SetConnected(media.CameraID, bool)
 	RemoveCamera(media.CameraID)
 }
@@ -89,7 +89,7 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 		if route.Record == nil {
 			outputs.Fanout.RemoveCamera(route.Camera)
 		} else {
-			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node)
+			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node, route.Record.Replica.Node)
 		}
 	}
 	for _, a := range e.Appends {

@@ -65,7 +65,6 @@ func newTestCluster(t testing.TB) *testCluster {
 			Demand:        func(media.CameraID) media.Demand { return c.demand },
 			Health:        func() mesh.Health { return n.health },
 			LacksQuorum:   func() bool { return c.lacksQuorum },
-			Addresses:     func() []string { return nil },
 			ListAddresses: func(media.CameraID) []string { return nil },
 			Logger:        slog.New(slog.DiscardHandler),
 		}).Shards()[0]
@@ -85,19 +84,20 @@ func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 	c.runFor(2 * PollInterval)
 }
 
-func (n *testNode) Self() mesh.Member                               { return n.member }
-func (n *testNode) IsPartitioned() bool                             { return n == n.cluster.partitioned }
-func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64         { return 0 }
-func (*testNode) ClusterTime() (media.Timestamp, time.Duration)     { return 0, 0 }
-func (*testNode) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}
-func (*testNode) RemoveCamera(media.CameraID)                       {}
-func (*testNode) SetConnected(media.CameraID, bool)                 {}
+func (n *testNode) Self() mesh.Member                                        { return n.member }
+func (n *testNode) IsPartitioned() bool                                      { return n == n.cluster.partitioned }
+func (*testNode) OpenLink(mesh.NodeID)                                       {}
+func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64                  { return 0 }
+func (*testNode) ClusterTime() (media.Timestamp, time.Duration)              { return 0, 0 }
+func (*testNode) SetRoute(_ media.CameraID, _ media.Epoch, _, _ mesh.NodeID) {}
+func (*testNode) RemoveCamera(media.CameraID)                                {}
+func (*testNode) SetConnected(media.CameraID, bool)                          {}
 
 func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 
-func (n *testNode) Peers() (peers []mesh.PeerState) {
+func (n *testNode) ListNodeStates() (peers []mesh.PeerState) {
 	for _, other := range n.cluster.nodes {
 		if other != n {
 			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: other != n.cluster.unreachable})

@@ -26,7 +26,8 @@ var MessageKinds = []mesh.Kind{
 type Network interface {
 	replication.Network
 	Self() mesh.Member
-	Peers() []mesh.PeerState
+	ListNodeStates() []mesh.PeerState
+	OpenLink(mesh.NodeID)
 	IsPartitioned() bool
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }
@@ -54,8 +55,6 @@ type Config struct {
 	Health func() mesh.Health
 	// LacksQuorum reports whether other nodes may be changing the records without this node.
 	LacksQuorum func() bool
-	// Addresses returns the ingest addresses that agents should know.
-	Addresses func() []string
 	// ListAddresses returns the ingest addresses that a camera's agent should know, in the order in which it should try them.
 	ListAddresses func(media.CameraID) []string
 	// UploadDirective, unless it is nil, returns what a camera's agent is told. Call Group.ReviewCameras when it or Demand changes.

@@ -119,7 +119,7 @@ func (s *Shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 		return
 	}
 	refusal := wire.RefusalWrongKey
-	if e := s.entries.Get(hello.header.Camera); e == nil {
+	if e := s.findEntry(hello.header.Camera); e == nil {
 		refusal = wire.RefusalUnknownCamera
 	} else if e.record.PublicKey == handshake.PublicKey {
 		s.group.CountDrops(DropUnauthenticated, 1)

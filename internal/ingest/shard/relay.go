@@ -10,12 +10,12 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// A relay message, in either direction, is a list of entries. The arrival time is on the sending node's clock,
-// and zero on the downlink. Integers are big-endian.
+// A relay message, in either direction, is a list of entries. The edge is the node whose socket has the endpoint. The arrival
+// time is on the sending node's clock. It and the epoch are zero on the downlink. Integers are big-endian.
 //
-//	0          34             42     44
-//	| endpoint | arrival time | size | datagram |
-const entryHeaderSize = udpsocket.EndpointSize + 10
+//	0          34     36      40             48     50
+//	| endpoint | edge | epoch | arrival time | size | datagram |
+const entryHeaderSize = udpsocket.EndpointSize + 16
 
 type outboxKey struct {
 	to   mesh.NodeID
@@ -38,6 +38,8 @@ func (o *outbox) reset() {
 
 func appendEntry(buffer []byte, d *datagram) []byte {
 	buffer = append(buffer, d.route.endpoint[:]...)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(d.route.edge))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(d.epoch))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(d.arrivedAt))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(d.data)))
 	return append(buffer, d.data...)
@@ -53,7 +55,9 @@ func parseEntry(entries []byte, d *datagram) (rest []byte, ok bool) {
 		return nil, false
 	}
 	d.route.endpoint = udpsocket.Endpoint(entries)
-	d.arrivedAt = media.Instant(binary.BigEndian.Uint64(entries[udpsocket.EndpointSize:]))
+	d.route.edge = mesh.NodeID(binary.BigEndian.Uint16(entries[udpsocket.EndpointSize:]))
+	d.epoch = media.Epoch(binary.BigEndian.Uint32(entries[udpsocket.EndpointSize+2:]))
+	d.arrivedAt = media.Instant(binary.BigEndian.Uint64(entries[udpsocket.EndpointSize+6:]))
 	d.data = entries[entryHeaderSize:end]
 	var err error
 	d.header, err = wire.ParseHeader(d.data)
@@ -77,15 +81,18 @@ func (s *Shard) relayDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
 // receiveRelayed passes each entry to the shard of its camera, so nodes may differ in their shard count.
 func (g *Group) receiveRelayed(from mesh.Member, kind mesh.Kind, entries []byte) {
 	clockOffset, hasClockOffset := g.config.Network.EarliestLocal(from, 0)
-	d := datagram{route: route{edge: from.Node}}
+	var d datagram
 	for len(entries) > 0 {
 		var ok bool
 		entries, ok = parseEntry(entries, &d)
-		d.arrivedAt += clockOffset
+		// A new link has no clock offset until its first round trip. A Hello needs no arrival time, and counts as new.
+		if d.arrivedAt += clockOffset; !hasClockOffset {
+			d.arrivedAt = media.Never
+		}
 		switch {
 		case !ok:
 			g.CountDrops(DropMalformed, 1)
-		case !hasClockOffset && kind != mesh.KindDownlink:
+		case !hasClockOffset && kind != mesh.KindDownlink && d.header.Type != wire.TypeHello:
 			g.CountDrops(DropNoOwner, 1)
 		case !g.SelectShard(d.header.Camera).inbox.pushDatagram(kind, &d):
 			g.CountDrops(DropQueueFull, 1)

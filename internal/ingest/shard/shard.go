@@ -26,13 +26,16 @@ type Shard struct {
 	self   mesh.Member
 	inbox  inbox
 
-	// now, peers and health are those of the latest poll.
+	// now, nodes and health are those of the latest poll.
 	now           media.Instant
-	peers         []mesh.PeerState
+	nodes         []mesh.PeerState
+	nodeIDs       []mesh.NodeID
 	health        mesh.Health
 	isPartitioned bool
 	lacksQuorum   bool
 
+	// records holds the record of every camera of this shard, by getRecordIndex.
+	records media.CameraMap[record.Record]
 	entries media.CameraMap[entry]
 	// cameras holds the cameras of entries, sorted by ID.
 	cameras []*camera
@@ -59,23 +62,6 @@ type Shard struct {
 	datagram     [wire.MaxDatagramSize]byte
 }
 
-// entry is what every node knows of a camera that exists.
-type entry struct {
-	// Pair repeats that of record, which saves a cache miss per datagram.
-	record.Pair
-	// isDeferred is set while the camera's owner handles its datagrams in batches.
-	isDeferred bool
-	// hasLoggedFormat says that a refusal of the agent's transport format has been logged.
-	hasLoggedFormat bool
-	record          *record.Record
-	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
-	camera *camera
-	// agentEpoch is the highest epoch in the last authentic Hello.
-	agentEpoch media.Epoch
-	// sessionCount counts the camera's sessions with this process.
-	sessionCount uint64
-}
-
 func newShard(g *Group, index int) *Shard {
 	config, shardCount := &g.config, int64(g.config.ShardCount)
 	s := &Shard{
@@ -99,7 +85,8 @@ func newShard(g *Group, index int) *Shard {
 // Poll handles the waiting input in strict order of priority, and a bounded part of the batch. Pass its result
 // to ApplyEffects. Call it every PollInterval, and again at once while HasBacklog is true.
 func (s *Shard) Poll(now media.Instant) *Effects {
-	s.now, s.peers = now, s.config.Network.Peers()
+	s.now = now
+	s.observeNodes()
 	s.isPartitioned, s.lacksQuorum = s.config.Network.IsPartitioned(), s.config.LacksQuorum()
 
 	// One swap takes the updates and the frames, and the updates go first: no frame overtakes a seal.
@@ -157,32 +144,6 @@ func (s *Shard) handleControlInput(in *input) {
 		if e != nil && e.camera != nil && e.camera.session != nil {
 			e.camera.session.sendNotice(queued.notice)
 		}
-	}
-}
-
-func (s *Shard) applyUpdate(update coordinator.Update) {
-	s.effects.routes = append(s.effects.routes, update)
-	e := s.entries.Get(update.Camera)
-	if update.Record == nil {
-		s.replicator.RemoveCamera(update.Camera)
-		if e != nil && e.camera != nil {
-			s.removeCamera(e.camera)
-		}
-		s.entries.Set(update.Camera, nil)
-		return
-	}
-	if e == nil {
-		e = &entry{}
-		s.entries.Set(update.Camera, e)
-	}
-	e.isDeferred = e.isDeferred && e.Pair == update.Record.Pair
-	e.Pair, e.record = update.Record.Pair, update.Record
-	if e.camera != nil {
-		e.camera.activate()
-	}
-	s.replicator.ApplyRecord(s.now, update.Record)
-	if update.IsSealed {
-		s.replicator.Seal(update.Camera)
 	}
 }
 

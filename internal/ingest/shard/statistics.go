@@ -46,6 +46,8 @@ type Statistics struct {
 	Replication replication.Statistics
 
 	ReceivedDatagrams uint64
+	// ForwardedDatagrams counts those that an edge with an outdated record sent here.
+	ForwardedDatagrams uint64
 	// QueueDelay is the total time that the HandledDatagrams waited in the cluster.
 	HandledDatagrams uint64
 	QueueDelay       time.Duration

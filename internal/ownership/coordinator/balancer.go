@@ -24,30 +24,41 @@ const (
 type balancer struct {
 	nextMoveAt     media.Instant
 	handOverTokens int
+	// tokenQueue holds the cameras that found no token.
+	tokenQueue []*cameraState
 	// isRebalancing is set by an imbalance, and stays set until no move improves the balance.
 	isRebalancing bool
 	// activeDeficit is the number of active cameras by which the moves so far fall short of their share.
 	activeDeficit float64
 }
 
-// planHandOver returns a pair without this member's working partner if a fitter node can replace it.
-// The member that stays makes the change, so a hand-over is a takeover from a live partner.
-func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
-	member := camera.record.GetPartner(c.self)
+// chooseSuccessor returns a fitter node that can replace this member's working partner in pair, or nil. camera only breaks ties.
+func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Pair) *placement.Node {
+	member := pair.GetPartner(c.self)
 	if !c.view.IsAlive(member) {
-		return record.Pair{}
+		return nil
 	}
 	own, partner := c.view.Node(c.self.Node), c.view.Node(member.Node)
 	penalty := partner.PartnerPenalty(own)
-	if penalty == 0 || (member == camera.record.Owner && own.Penalty() >= partner.Penalty()) {
+	if penalty == 0 || (member == pair.Owner && own.Penalty() >= partner.Penalty()) {
+		return nil
+	}
+	if successor := c.view.ChooseReplica(camera, own); successor != nil && successor.PartnerPenalty(own) < penalty {
+		return successor
+	}
+	return nil
+}
+
+// planHandOver returns a pair without this member's working partner if a fitter node can replace it.
+// The member that stays makes the change, so a hand-over is a takeover from a live partner.
+func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
+	successor := c.chooseSuccessor(camera.id, camera.record.Pair)
+	if successor == nil {
 		return record.Pair{}
 	}
-	successor := c.view.ChooseReplica(camera.id, own)
-	if successor == nil || successor.PartnerPenalty(own) >= penalty {
-		return record.Pair{}
-	}
+	own, partner := c.view.Node(c.self.Node), c.view.Node(camera.record.GetPartner(c.self).Node)
 	canWait := !partner.Health.Stopping && !partner.Health.Degraded
-	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(successor.StableAt())) {
+	if !c.checkOrSchedule(camera, camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
 		return record.Pair{}
 	}
 	if !camera.status.IsSynchronized {
@@ -58,11 +69,13 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
 func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
-	if camera.isWatched() && c.view.Node(camera.record.GetPartner(c.self).Node).Health.Degraded {
+	if partner := c.view.Node(camera.record.GetPartner(c.self).Node); camera.isWatched() && partner != nil && partner.Health.Degraded {
 		return true
 	}
 	if c.handOverTokens == 0 {
-		c.scheduleScan(c.nextMoveAt)
+		if !camera.isAwaitingToken {
+			camera.isAwaitingToken, c.tokenQueue = true, append(c.tokenQueue, camera)
+		}
 		return false
 	}
 	c.handOverTokens--
@@ -74,7 +87,12 @@ func (c *Coordinator) runBalancer() {
 		return
 	}
 	c.nextMoveAt, c.handOverTokens = c.now.Add(moveInterval), maxHandOversPerInterval
-	if c.openRequestCount > 0 || (!c.isRebalancing && !c.view.IsImbalanced(c.now)) {
+	for len(c.tokenQueue) > 0 && c.handOverTokens > 0 {
+		camera := c.tokenQueue[0]
+		c.tokenQueue[0], c.tokenQueue, camera.isAwaitingToken = nil, c.tokenQueue[1:], false
+		c.evaluateListedCamera(camera)
+	}
+	if c.reads.isBusy() || (!c.isRebalancing && !c.view.IsImbalanced(c.now)) {
 		return
 	}
 	if c.isRebalancing = len(c.view.ChooseMoves(c.now)) > 0; !c.isRebalancing {
@@ -118,15 +136,20 @@ func (b *balancer) takeMovableCamera(cameras []*cameraState) (taken *cameraState
 func (c *Coordinator) findMovableCameras() (movable map[mesh.Member][]*cameraState, requestedCount int) {
 	movable = map[mesh.Member][]*cameraState{}
 	var watched []*cameraState
-	// A camera counts as active for seconds after it stops, and cameras with adjacent IDs often stop together. Fibonacci
-	// hashing gives each range of IDs its share of any prefix.
-	const goldenRatioMultiplier = 0x9e3779b9
-	for _, camera := range slices.SortedFunc(slices.Values(c.orderedCameras), func(a, b *cameraState) int {
-		return cmp.Compare(uint32(a.id)*goldenRatioMultiplier, uint32(b.id)*goldenRatioMultiplier)
-	}) {
-		if camera.record == nil || camera.record.Owner != c.self {
-			continue
+	// A camera counts as active for seconds after it stops, and cameras with adjacent IDs often stop together. Their
+	// hashes give each range of IDs its share of any prefix.
+	var owned []*cameraState
+	for _, group := range c.index.orderedGroups {
+		if group.Owner == c.self && !group.isUnsealed {
+			for id := range group.cameras {
+				owned = append(owned, c.cameras[id])
+			}
 		}
+	}
+	slices.SortFunc(owned, func(a, b *cameraState) int {
+		return cmp.Compare(placement.HashCamera(a.id), placement.HashCamera(b.id))
+	})
+	for _, camera := range owned {
 		switch {
 		case camera.requestedPair.IsAssigned():
 			requestedCount++

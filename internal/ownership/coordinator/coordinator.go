@@ -1,10 +1,12 @@
-// Package coordinator changes ownership records: first claims, takeovers, hand-overs, rebalancing and
-// operators' edits.
+// Package coordinator changes ownership records: first claims, takeovers, hand-overs, rebalancing, moves
+// between subclusters and operators' edits.
 //
 // Every change takes the same steps in the same order: a linearizable read, a seal of the epoch that
 // was read, a compare-and-swap on the revision that was read, and an announcement. The read also
 // shows that a quorum exists, so no working pair is sealed while the control state is unavailable.
 // Only a move of a working camera omits the seal: see record.Record.Previous.
+//
+// No input visits every camera: a timeout visits its own, and a change of view those of the affected pairs.
 //
 // A Coordinator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
 // depend on map order. It is not safe for concurrent use. TakeEffects returns its effects.
@@ -16,7 +18,6 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/ownership/replication"
 )
 
 // Statistics holds a Coordinator's counters and gauges.
@@ -24,30 +25,16 @@ type Statistics struct {
 	// Changes counts the committed changes that this process proposed.
 	Changes                                      [ReasonCount]uint64
 	Conflicts, FailedRequests, MalformedMessages uint64
+	// Announcements counts the records sent to other nodes.
+	Announcements uint64
 	// MemberCameras counts the records that name this process.
 	MemberCameras int
 	// UnsealedCameras counts the records that have unsealed epochs.
 	UnsealedCameras int
-}
-
-// cameraState is one camera's newest known record and the work that is outstanding on it.
-type cameraState struct {
-	id media.CameraID
-	// record is nil if the camera is not known to exist.
-	record *record.Record
-	// pairAppliedAt is when this process learned of record.Pair.
-	pairAppliedAt media.Instant
-	// countedPair is the pair under which the view counts the camera: the requested or proposed one
-	// if there is one, so that the choices within a batch see each other.
-	countedPair record.Pair
-	// sealedEpoch is the highest epoch that this process has sealed. It may be ahead of record.
-	sealedEpoch media.Epoch
-	sealedAt    media.Instant
-	// status is from the latest Report.
-	status replication.Status
-
-	intents
-	change
+	// TrackedCameras counts the cameras for which this process keeps more than the record.
+	TrackedCameras int
+	// Evaluations counts the times that this process checked whether a camera's record should change.
+	Evaluations uint64
 }
 
 // Coordinator is one process's part in changing ownership.
@@ -59,14 +46,17 @@ type Coordinator struct {
 
 	// now is the time of the latest input.
 	now, startedAt media.Instant
+	records        record.Table
+	index          pairIndex
 	cameras        map[media.CameraID]*cameraState
-	// orderedCameras fixes the order of scans.
-	orderedCameras []*cameraState
+	// waitingCameras are evaluated at each change of view.
+	waitingCameras []*cameraState
+	timers         timerHeap
 	// watchRevision is the revision up to which ApplyUpdate has delivered every change.
 	watchRevision control.Revision
 	// observedRevision is a revision that the view's node table is known to include.
 	observedRevision control.Revision
-	nextScanAt       media.Instant
+	hasViewChanged   bool
 
 	pipeline
 	balancer
@@ -75,13 +65,13 @@ type Coordinator struct {
 // New returns the Coordinator of the process self. It knows no nodes and no records.
 func New(now media.Instant, self mesh.Member) *Coordinator {
 	return &Coordinator{
-		self:       self,
-		view:       placement.NewView(self),
-		now:        now,
-		startedAt:  now,
-		cameras:    map[media.CameraID]*cameraState{},
-		nextScanAt: media.Never,
-		pipeline:   pipeline{outbox: map[mesh.NodeID]*message{}},
+		self:      self,
+		view:      placement.NewView(self),
+		now:       now,
+		startedAt: now,
+		cameras:   map[media.CameraID]*cameraState{},
+		index:     pairIndex{groups: map[groupKey]*pairGroup{}, nextScanAt: media.Never, takenOverAt: map[mesh.NodeID]media.Instant{}},
+		pipeline:  pipeline{outbox: map[outboxKey]*message{}},
 	}
 }
 
@@ -89,34 +79,44 @@ func New(now media.Instant, self mesh.Member) *Coordinator {
 func (c *Coordinator) View() *placement.View { return c.view }
 
 // Statistics returns the current counters.
-func (c *Coordinator) Statistics() Statistics { return c.statistics }
+func (c *Coordinator) Statistics() Statistics {
+	c.statistics.TrackedCameras = len(c.cameras)
+	return c.statistics
+}
+
+// Lookup returns the newest known record of camera, or nil. Unlike the other methods, it is safe for concurrent use.
+func (c *Coordinator) Lookup(camera media.CameraID) *record.Record { return c.records.Get(camera) }
 
 // Tick runs the timeouts and starts the queued changes. Call it soon after any other input, and at NextTickAt.
 func (c *Coordinator) Tick(now media.Instant) {
 	c.now = now
 	c.runBalancer()
-	if now >= c.nextScanAt {
-		c.nextScanAt = media.Never
-		for _, camera := range c.orderedCameras {
-			c.evaluateCamera(camera)
-		}
+	if c.hasViewChanged {
+		c.evaluateWaitingCameras()
 	}
+	c.scanGroups(c.hasViewChanged)
+	c.hasViewChanged = false
+	c.runTimers()
 	c.checkSealTimeouts()
 	c.flushEffects()
 }
 
 // NextTickAt returns the time of the next timeout, which is at most moveInterval after the last Tick.
 func (c *Coordinator) NextTickAt() media.Instant {
-	if len(c.sealingCameras) > 0 {
+	if len(c.sealingCameras) > 0 || c.hasViewChanged {
 		return c.now
 	}
-	return min(c.nextMoveAt, c.nextScanAt)
+	nextAt := min(c.nextMoveAt, c.index.nextScanAt)
+	if len(c.timers) > 0 {
+		nextAt = min(nextAt, c.timers[0].at)
+	}
+	return nextAt
 }
 
 // ApplyObservation replaces the view of the nodes, whose table must not be older than the last
 // ApplyUpdate. The next Tick acts on it. Call it on every change, and at least every few seconds.
 func (c *Coordinator) ApplyObservation(now media.Instant, observation placement.Observation) {
-	c.now, c.nextScanAt, c.observedRevision = now, now, c.watchRevision
+	c.now, c.hasViewChanged, c.observedRevision = now, true, c.watchRevision
 	c.view.ApplyObservation(now, observation)
 }
 
@@ -127,8 +127,11 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 		c.applyRecord(committed)
 	}
 	for _, id := range deleted {
-		if camera := c.cameras[id]; camera != nil && camera.record != nil {
+		if c.records.Get(id) != nil {
+			camera := c.getOrCreateCamera(id)
+			camera.sealedEpoch, camera.isClaimed, camera.requestedPair = 0, false, record.Pair{}
 			c.setRecord(camera, nil)
+			c.evaluateCamera(camera)
 		}
 	}
 	c.watchRevision = revision
@@ -136,14 +139,16 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 
 // applyRecord applies a committed record from any source, unless a newer state is known.
 func (c *Coordinator) applyRecord(committed *record.Record) {
-	camera := c.getOrCreateCamera(committed.Camera)
-	if committed.Revision <= c.watchRevision || (camera.record != nil && committed.Revision <= camera.record.Revision) {
+	previous := c.records.Get(committed.Camera)
+	if committed.Revision <= c.watchRevision || (previous != nil && committed.Revision <= previous.Revision) {
 		return
 	}
+	c.observeProgress(previous, committed)
+	camera := c.getOrCreateCamera(committed.Camera)
 	if camera.record == nil || camera.record.Pair != committed.Pair {
 		camera.pairAppliedAt = c.now
 		camera.status.IsSynchronized = false
-		camera.isClaimed, camera.requestedPair = false, record.Pair{}
+		camera.isClaimed, camera.isSending, camera.requestedPair, camera.adoption = false, false, record.Pair{}, adoption{}
 	}
 	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
 		camera.isClaimed, camera.newSpool, camera.hasCopiedSpool = false, 0, false
@@ -155,7 +160,10 @@ func (c *Coordinator) applyRecord(committed *record.Record) {
 func (c *Coordinator) setRecord(camera *cameraState, committed *record.Record) {
 	c.countRecord(camera.record, -1)
 	c.countRecord(committed, 1)
+	c.index.visitGroups(camera.record, func(group *pairGroup) { delete(group.cameras, camera.id) })
+	c.index.visitGroups(committed, func(group *pairGroup) { group.cameras[camera.id] = camera.pairAppliedAt })
 	camera.record = committed
+	c.records.Set(camera.id, committed)
 	c.updateLoad(camera)
 	c.emitUpdate(camera)
 }
@@ -184,24 +192,3 @@ func (c *Coordinator) updateLoad(camera *cameraState) {
 	c.view.MoveLoad(camera.countedPair, pair)
 	camera.countedPair = pair
 }
-
-func (c *Coordinator) getOrCreateCamera(id media.CameraID) *cameraState {
-	camera := c.cameras[id]
-	if camera == nil {
-		camera = &cameraState{id: id}
-		camera.retryAt = c.now
-		c.cameras[id] = camera
-		c.orderedCameras = append(c.orderedCameras, camera)
-	}
-	return camera
-}
-
-// checkOrSchedule reports whether deadline has passed. If not, it schedules a scan for then.
-func (c *Coordinator) checkOrSchedule(deadline media.Instant) bool {
-	if c.now < deadline {
-		c.scheduleScan(deadline)
-	}
-	return c.now >= deadline
-}
-
-func (c *Coordinator) scheduleScan(at media.Instant) { c.nextScanAt = min(c.nextScanAt, at) }

@@ -11,7 +11,7 @@ type Effects struct {
 	// Updates go to the data plane. It must apply an Update before it handles any frame that it receives
 	// after it was given that Update, because the later effects rely on the seals among them.
 	Updates []Update
-	// Messages are of mesh.KindOwnership. They may be lost: seal requests are repeated, and the watch repeats
+	// Messages may be lost: requests are repeated, and the watch repeats
 	// announcements.
 	Messages []Message
 	// Requests go to the control store. HandleResponse must follow each, once.
@@ -31,7 +31,9 @@ type Update struct {
 
 // Message is a mesh message for HandleMessage on another node.
 type Message struct {
-	To   mesh.NodeID
+	To mesh.NodeID
+	// Kind is one of MessageKinds.
+	Kind mesh.Kind
 	Body []byte
 }
 

@@ -15,6 +15,9 @@ var ErrUnknownCamera = errors.New(`a camera that was recovered from the archive 
 // intents are the changes that this process has been asked to make to one camera's record.
 type intents struct {
 	isClaimed bool
+	// isSending is set if the camera's agent has sent to this node while the pair did not work.
+	isSending bool
+	adoption  adoption
 	// newSpool is an authenticated spool that the record did not list.
 	newSpool media.SpoolID
 	// hasCopiedSpool is set until the record says that the key is shared.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,14 +14,24 @@ import (
 
 const messageVersion = 1
 
-// message is the CBOR body of a mesh message of KindOwnership.
+// MessageKinds lists the mesh messages for HandleMessage. Seals are small and use the control lane. Records use the urgent
+// lane, so that no number of them delays a heartbeat.
+var MessageKinds = []mesh.Kind{mesh.KindOwnership, mesh.KindAnnouncement}
+
+type outboxKey struct {
+	to   mesh.NodeID
+	kind mesh.Kind
+}
+
+// message is the CBOR body of a mesh message.
 type message struct {
 	Version           int           `cbor:"1,keyasint"`
 	SealRequests      []cameraEpoch `cbor:"2,keyasint,omitempty"`
 	SealConfirmations []cameraEpoch `cbor:"3,keyasint,omitempty"`
 	// Announcements are committed records. They spare the receiver the wait for its watch, which may
 	// be connected to the node that has just failed.
-	Announcements []record.Record `cbor:"4,keyasint,omitempty"`
+	Announcements []record.Record   `cbor:"4,keyasint,omitempty"`
+	Adoptions     []adoptionRequest `cbor:"5,keyasint,omitempty"`
 }
 
 type cameraEpoch struct {
@@ -29,7 +40,7 @@ type cameraEpoch struct {
 	Epoch  media.Epoch
 }
 
-// HandleMessage processes a mesh message of KindOwnership. It keeps no reference to data.
+// HandleMessage processes a mesh message of one of MessageKinds. It keeps no reference to data.
 func (c *Coordinator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
 	c.now = now
 	var received message
@@ -40,9 +51,14 @@ func (c *Coordinator) HandleMessage(now media.Instant, from mesh.Member, data []
 	for _, announced := range received.Announcements {
 		c.applyRecord(&announced)
 	}
+	for _, request := range received.Adoptions {
+		c.handleAdoptionRequest(from.Node, &request)
+	}
 	for _, request := range received.SealRequests {
-		c.sealLocally(c.getOrCreateCamera(request.Camera), request.Epoch)
-		outgoing := c.getOrCreateOutgoing(from.Node)
+		camera := c.getOrCreateCamera(request.Camera)
+		c.sealLocally(camera, request.Epoch)
+		c.evaluateCamera(camera)
+		outgoing := c.getOrCreateOutgoing(from.Node, mesh.KindOwnership)
 		outgoing.SealConfirmations = append(outgoing.SealConfirmations, request)
 	}
 	for _, sealed := range received.SealConfirmations {
@@ -51,21 +67,34 @@ func (c *Coordinator) HandleMessage(now media.Instant, from mesh.Member, data []
 	c.flushEffects()
 }
 
-// getOrCreateOutgoing returns the message that the next flush sends to node.
-func (c *Coordinator) getOrCreateOutgoing(node mesh.NodeID) *message {
-	if c.outbox[node] == nil {
-		c.outbox[node] = &message{Version: messageVersion}
+// announceRecord sends committed to each of nodes once, except to this node and to zero.
+func (c *Coordinator) announceRecord(committed *record.Record, nodes ...mesh.NodeID) {
+	for index, node := range nodes {
+		if node != 0 && node != c.self.Node && !slices.Contains(nodes[:index], node) {
+			outgoing := c.getOrCreateOutgoing(node, mesh.KindAnnouncement)
+			outgoing.Announcements = append(outgoing.Announcements, *committed)
+			c.statistics.Announcements++
+		}
 	}
-	return c.outbox[node]
+}
+
+// getOrCreateOutgoing returns the message of kind that the next flush sends to node.
+func (c *Coordinator) getOrCreateOutgoing(node mesh.NodeID, kind mesh.Kind) *message {
+	key := outboxKey{node, kind}
+	if c.outbox[key] == nil {
+		c.outbox[key] = &message{Version: messageVersion}
+	}
+	return c.outbox[key]
 }
 
 func (c *Coordinator) sendOutbox() {
 	if len(c.outbox) == 0 {
 		return
 	}
-	for _, node := range slices.Sorted(maps.Keys(c.outbox)) {
-		data, _ := cbor.Marshal(c.outbox[node]) // Every field is encodable.
-		c.effects.Messages = append(c.effects.Messages, Message{node, data})
+	compareKeys := func(a, b outboxKey) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.to, b.to)) }
+	for _, key := range slices.SortedFunc(maps.Keys(c.outbox), compareKeys) {
+		data, _ := cbor.Marshal(c.outbox[key]) // Every field is encodable.
+		c.effects.Messages = append(c.effects.Messages, Message{key.to, key.kind, data})
 	}
 	clear(c.outbox)
 }

@@ -1,21 +1,9 @@
 package coordinator
 
 import (
-	"time"
-
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
-)
-
-const (
-	// maxRequestCameras is the number of cameras in one request to the control store.
-	maxRequestCameras = 256
-	// maxOpenRequests is the number of open requests at which no further read starts. Commits always
-	// start at once, because their cameras are sealed.
-	maxOpenRequests = 4
-	// retryInterval is the wait after a failed request.
-	retryInterval = 100 * time.Millisecond
 )
 
 // Request is a linearizable read of the records of Cameras or, if Proposals is set, an independent
@@ -25,7 +13,10 @@ type Request struct {
 	Proposals []*record.Record
 	// Origin is the argument of SubmitEditFrom that all Proposals share, or nil.
 	Origin any
+	// NewPairs are the Proposals that name other members. control.NodeTable.Bind must succeed for them before the commit.
+	NewPairs []*record.Record
 
+	priority  priority
 	startedAt media.Instant
 }
 
@@ -41,26 +32,22 @@ type phase uint8
 
 const (
 	phaseIdle phase = iota
+	phaseQueued
 	phaseReading
 	phaseSealing
 	phaseCommitting
 )
 
-type priority uint8
-
-const (
-	priorityUrgent priority = iota // edits and watched cameras
-	priorityActive
-	priorityIdle
-	priorityCount
-)
-
 // change is the progress of the one change that this process makes to a camera at a time.
 type change struct {
 	phase    phase
+	priority priority
 	proposal *record.Record
 	reason   Reason
 	retryAt  media.Instant
+	// informedNodes get the announcement: the old and the new members, and the node that asked for an adoption. The others
+	// have the watch, and a member tells any that still use the old pair.
+	informedNodes []mesh.NodeID
 	// endingPairs are the pairs whose seals are awaited in phaseSealing.
 	endingPairs               []record.Pair
 	sealDeadline, sealRetryAt media.Instant
@@ -68,33 +55,31 @@ type change struct {
 
 // pipeline batches the steps of all cameras' changes.
 type pipeline struct {
-	readQueues       [priorityCount][]*cameraState
-	sealingCameras   []*cameraState
-	commitQueue      []*cameraState
-	openRequestCount int
-	outage           controlOutage
-	outbox           map[mesh.NodeID]*message
+	reads          readQueue
+	sealingCameras []*cameraState
+	commitQueue    []*cameraState
+	outage         controlOutage
+	outbox         map[outboxKey]*message
 }
 
-// evaluateCamera queues a read if the camera's record should change.
+// evaluateCamera queues a read if the camera's record should change. It may release the camera's state.
 func (c *Coordinator) evaluateCamera(camera *cameraState) {
-	if camera.phase != phaseIdle || !c.checkOrSchedule(camera.retryAt) {
-		return
+	c.statistics.Evaluations++
+	if camera.phase == phaseQueued || camera.phase == phaseIdle && c.checkOrSchedule(camera, camera.retryAt) && c.needsChange(camera) {
+		c.reads.queueRead(camera)
 	}
-	if len(camera.commands) == 0 {
-		next, reason := c.planChange(camera)
-		if next == nil || (reason == ReasonHandOver && !c.takeHandOverToken(camera)) {
-			return
-		}
+	c.settleCamera(camera)
+}
+
+func (c *Coordinator) needsChange(camera *cameraState) bool {
+	if len(camera.commands) > 0 {
+		return true
 	}
-	queue := &c.readQueues[priorityIdle]
-	if camera.isWatched() || len(camera.commands) > 0 {
-		queue = &c.readQueues[priorityUrgent]
-	} else if camera.status.IsActive || camera.isClaimed {
-		queue = &c.readQueues[priorityActive]
+	next, reason := c.planChange(camera)
+	if next == nil {
+		c.delegateCamera(camera)
 	}
-	camera.phase = phaseReading
-	*queue = append(*queue, camera)
+	return next != nil && (reason != ReasonHandOver || c.takeHandOverToken(camera))
 }
 
 func (c *Coordinator) queueCommit(camera *cameraState) {
@@ -103,41 +88,38 @@ func (c *Coordinator) queueCommit(camera *cameraState) {
 }
 
 func (c *Coordinator) finishChange(camera *cameraState) {
-	camera.phase, camera.proposal, camera.readCommandCount = phaseIdle, nil, 0
+	camera.phase, camera.proposal, camera.informedNodes, camera.readCommandCount = phaseIdle, nil, nil, 0
 	c.updateLoad(camera)
 	c.evaluateCamera(camera)
 }
 
 // flushEffects sends the queued messages and starts the queued requests.
 func (c *Coordinator) flushEffects() {
-	c.sendOutbox()
-	commitByOrigin := map[any]*Request{}
+	type commitKey struct {
+		origin   any
+		priority priority
+	}
+	commits := map[commitKey]*Request{}
 	for _, camera := range c.commitQueue {
-		request := commitByOrigin[camera.getOrigin()]
+		key := commitKey{camera.getOrigin(), camera.priority}
+		request := commits[key]
 		if request == nil || len(request.Cameras) == maxRequestCameras {
-			request = &Request{Origin: camera.getOrigin()}
-			commitByOrigin[request.Origin] = request
+			request = &Request{Origin: key.origin, priority: key.priority}
+			commits[key] = request
 			c.startRequest(request)
 		}
 		request.Cameras, request.Proposals = append(request.Cameras, camera.id), append(request.Proposals, camera.proposal)
-	}
-	c.commitQueue = nil
-	for index := range c.readQueues {
-		for queue := &c.readQueues[index]; len(*queue) > 0 && c.openRequestCount < maxOpenRequests; {
-			count := min(len(*queue), maxRequestCameras)
-			request := &Request{}
-			for _, camera := range (*queue)[:count] {
-				camera.readCommandCount = len(camera.commands)
-				request.Cameras = append(request.Cameras, camera.id)
-			}
-			*queue = (*queue)[count:]
-			c.startRequest(request)
+		if camera.reason != ReasonEdit && camera.reason != ReasonMetadata && camera.reason != ReasonRenewal {
+			request.NewPairs = append(request.NewPairs, camera.proposal)
 		}
 	}
+	c.commitQueue = nil
+	c.startReads()
+	c.sendOutbox()
 }
 
 func (c *Coordinator) startRequest(request *Request) {
-	c.openRequestCount++
+	c.reads.openCounts[request.priority]++
 	request.startedAt = c.now
 	c.effects.Requests = append(c.effects.Requests, request)
 }
@@ -146,7 +128,7 @@ func (c *Coordinator) startRequest(request *Request) {
 // A commit that failed may still be applied later; its record then arrives like any other.
 func (c *Coordinator) HandleResponse(now media.Instant, request *Request, results []Result, err error) {
 	c.now = now
-	c.openRequestCount--
+	c.reads.observeResponse(request, err)
 	c.outage.observeResponse(request.startedAt, now, err)
 	if err != nil {
 		c.statistics.FailedRequests++
@@ -193,16 +175,21 @@ func (c *Coordinator) proposeChange(camera *cameraState) {
 		return
 	}
 	c.updateLoad(camera)
+	camera.informedNodes = []mesh.NodeID{camera.proposal.Owner.Node, camera.proposal.Replica.Node, camera.adoption.requester}
+	for _, pair := range camera.record.ListRunningPairs() {
+		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
+			if c.view.IsAlive(member) {
+				camera.informedNodes = append(camera.informedNodes, member.Node)
+			}
+		}
+	}
 	c.sealAndCommit(camera)
 }
 
 func (c *Coordinator) finishCommit(camera *cameraState, result Result) {
 	if result.IsApplied {
 		c.statistics.Changes[camera.reason]++
-		for _, node := range c.view.ReachablePeers() {
-			outgoing := c.getOrCreateOutgoing(node)
-			outgoing.Announcements = append(outgoing.Announcements, *result.Record)
-		}
+		c.announceRecord(result.Record, camera.informedNodes...)
 	} else {
 		c.statistics.Conflicts++
 	}

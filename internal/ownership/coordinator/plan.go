@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
@@ -27,12 +28,14 @@ const (
 	ReasonRenewal
 	// ReasonMetadata lists a spool or removes sealed epochs, and keeps the epoch.
 	ReasonMetadata
+	// ReasonEvacuation takes a camera from a subcluster that is drained, or lacks space or a working pair.
+	ReasonEvacuation
 	// ReasonCount is the number of reasons.
 	ReasonCount
 )
 
 func (r Reason) String() string {
-	return [ReasonCount]string{"edit", "claim", "takeover", "hand_over", "rebalance", "renewal", "metadata"}[r]
+	return [ReasonCount]string{"edit", "claim", "takeover", "hand_over", "rebalance", "renewal", "metadata", "evacuation"}[r]
 }
 
 // planChange returns the record that should replace the camera's current one, or nil. It runs on
@@ -64,7 +67,7 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	next := camera.record.Clone()
 	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
 	if pair != camera.record.Pair {
-		next.MoveToSubcluster(c.view.Node(c.self.Node).Info.Subcluster)
+		next.MoveToSubcluster(c.view.Subcluster())
 	}
 	if endsPrevious {
 		next.Previous = record.Pair{}
@@ -82,7 +85,17 @@ func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
 	if pair.HasNode(c.self.Node) {
 		return true
 	}
-	return current.Revision <= c.observedRevision && c.view.Node(pair.Owner.Node) == nil && c.view.Node(pair.Replica.Node) == nil
+	return current.Revision <= c.observedRevision && c.areNodesRemoved(pair) && c.isInChargeOf(current.Subcluster)
+}
+
+func (c *Coordinator) areNodesRemoved(pair record.Pair) bool {
+	return c.view.Node(pair.Owner.Node) == nil && c.view.Node(pair.Replica.Node) == nil
+}
+
+// isInChargeOf reports whether this process maintains the records of subcluster: as one of its nodes, or as a voter if it has none.
+func (c *Coordinator) isInChargeOf(subcluster control.SubclusterID) bool {
+	own := c.view.Node(c.self.Node)
+	return own != nil && (subcluster == own.Info.Subcluster || own.Info.Voter && !c.view.HasServingNode(subcluster))
 }
 
 // planPair returns the pair that should follow the camera's current one, or an unassigned pair.
@@ -91,10 +104,12 @@ func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 	case c.view.Node(c.self.Node) == nil:
 		return record.Pair{}, 0
 	case !camera.record.IsAssigned():
-		if !camera.isClaimed || camera.record.Revoked {
+		if !c.shouldAdopt(camera) && !c.shouldClaim(camera) {
 			return record.Pair{}, 0
 		}
 		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonClaim
+	case c.shouldAdopt(camera):
+		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonEvacuation
 	case !camera.record.HasMember(c.self):
 		return c.planRecovery(camera), ReasonTakeover
 	case c.needsTakeover(camera):
@@ -108,6 +123,11 @@ func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 		c.updateLoad(camera)
 	}
 	return c.planHandOver(camera), ReasonHandOver
+}
+
+// shouldClaim reports whether an agent has asked this node for a pair, and the camera belongs in this subcluster.
+func (c *Coordinator) shouldClaim(camera *cameraState) bool {
+	return camera.isClaimed && !camera.record.Revoked && c.view.ChooseSubcluster(c.now, camera.record) == c.view.Subcluster()
 }
 
 // completePair returns the camera's next pair with owner and the best replica for it. The pair is

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
@@ -18,31 +19,44 @@ type Report struct {
 	HasCopiedSpool bool
 	// MinEpoch, if above Record's epoch, asks for the same pair under that epoch.
 	MinEpoch media.Epoch
+	// IsUnserved says that the camera's agent sends to this node, while a member has failed or has no space.
+	IsUnserved bool
+	// OutdatedEdge, if not zero, has relayed a datagram under an earlier epoch than Record's. It gets an announcement.
+	OutdatedEdge mesh.NodeID
 }
 
 // HandleReport acts on report unless the camera's key has changed since. The next Tick starts the changes.
 func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 	c.now = now
-	camera := c.cameras[report.Record.Camera]
-	if camera == nil || camera.record == nil || camera.record.Revoked || camera.record.KeyGeneration != report.Record.KeyGeneration {
+	current := c.records.Get(report.Record.Camera)
+	if current == nil {
 		return
 	}
+	if c.announceRecord(current, report.OutdatedEdge); current.Revoked || current.KeyGeneration != report.Record.KeyGeneration {
+		return
+	}
+	camera := c.getOrCreateCamera(current.Camera)
 	if report.Spool != 0 && !camera.isClaimed {
 		camera.isClaimed = !camera.record.IsAssigned()
 		camera.newSpool = report.Spool
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool || report.HasCopiedSpool
 	if pair := camera.record.Pair; pair == report.Record.Pair {
-		camera.status = report.Status
+		if camera.status = report.Status; report.IsUnserved {
+			camera.isSending = true
+			c.evacuateCamera(camera)
+		}
 		if report.Status.IsSealed {
 			c.sealLocally(camera, pair.Epoch)
 		}
 		if report.MinEpoch > pair.Epoch {
 			pair.Epoch = report.MinEpoch
-			c.requestPair(camera, pair, ReasonRenewal)
+			camera.requestedPair, camera.requestedReason = pair, ReasonRenewal
 		}
 	}
 	c.evaluateCamera(camera)
 }
 
-func (s *cameraState) isWatched() bool { return s.status.Demand.Has(media.DemandWatched) }
+func (s *cameraState) isWatched() bool {
+	return s.status.Demand.Has(media.DemandWatched) || s.adoption.isWatched
+}

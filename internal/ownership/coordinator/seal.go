@@ -25,7 +25,6 @@ func (c *Coordinator) sealLocally(camera *cameraState, epoch media.Epoch) {
 	if camera.record != nil && camera.record.Epoch <= epoch {
 		c.emitUpdate(camera)
 	}
-	c.scheduleScan(c.now.Add(abandonedSealTimeout))
 }
 
 // sealAndCommit seals the epochs that camera.proposal ends, if it ends any, and then queues the commit.
@@ -52,9 +51,9 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 }
 
 // canMoveWithoutSeal reports whether the current epoch may run until the proposal is committed, so that a
-// loss of the quorum in between does not stop a working camera. Earlier releases ignore Record.Previous.
+// loss of the quorum in between does not stop a working camera.
 func (c *Coordinator) canMoveWithoutSeal(camera *cameraState) bool {
-	return (camera.reason == ReasonHandOver || camera.reason == ReasonRebalance) && !c.view.HasOutdatedNode() &&
+	return (camera.reason == ReasonHandOver || camera.reason == ReasonRebalance) &&
 		camera.record.HasMember(camera.proposal.Owner) && !camera.record.Previous.IsAssigned()
 }
 
@@ -65,7 +64,7 @@ func (c *Coordinator) startSeal(camera *cameraState, pair record.Pair) {
 	}
 	silentSince := c.now
 	if !c.reachesAnyNode(pair) {
-		silentSince = min(c.now, max(c.getFailureTime(camera, pair.Owner), c.getFailureTime(camera, pair.Replica)))
+		silentSince = min(c.now, max(c.getFailureTime(pair.Owner, camera.pairAppliedAt), c.getFailureTime(pair.Replica, camera.pairAppliedAt)))
 	}
 	camera.endingPairs, camera.sealDeadline = append(camera.endingPairs, pair), max(camera.sealDeadline, silentSince.Add(sealTimeout))
 }
@@ -74,7 +73,7 @@ func (c *Coordinator) requestSeals(camera *cameraState) {
 	camera.sealRetryAt = c.now.Add(sealRetryInterval)
 	for _, pair := range camera.endingPairs {
 		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
-			outgoing := c.getOrCreateOutgoing(member.Node)
+			outgoing := c.getOrCreateOutgoing(member.Node, mesh.KindOwnership)
 			outgoing.SealRequests = append(outgoing.SealRequests, cameraEpoch{Camera: camera.id, Epoch: pair.Epoch})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -45,7 +46,7 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	if camera.record.Replica == c.self {
 		roleFactor = 2
 	}
-	if camera.sealedEpoch >= camera.record.Epoch && c.checkOrSchedule(camera.sealedAt.Add(roleFactor*abandonedSealTimeout)) {
+	if camera.sealedEpoch >= camera.record.Epoch && c.checkOrSchedule(camera, camera.sealedAt.Add(roleFactor*abandonedSealTimeout)) {
 		return true
 	}
 	partner := camera.record.GetPartner(c.self)
@@ -54,10 +55,10 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	}
 	node := c.view.Node(partner.Node)
 	if node == nil || node.Reachable {
-		return c.checkOrSchedule(camera.pairAppliedAt.Add(restartDelay))
+		return c.checkOrSchedule(camera, camera.pairAppliedAt.Add(restartDelay))
 	}
 	// Nodes that were absent together return a few heartbeats apart.
-	if !c.checkOrSchedule(c.view.MajorityReachedAt().Add(partialPartitionDelay)) {
+	if !c.checkOrSchedule(camera, c.view.MajorityReachedAt().Add(partialPartitionDelay)) {
 		return false
 	}
 	var dampingDelay time.Duration
@@ -65,42 +66,71 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 		dampingDelay = node.SuspicionDelay()
 	}
 	if c.view.IsReachedByPeer(partner.Node) {
-		return c.checkOrSchedule(max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay + roleFactor*partialPartitionDelay))
+		return c.checkOrSchedule(camera, max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay+roleFactor*partialPartitionDelay))
 	}
-	return c.checkOrSchedule(node.ChangedAt.Add(dampingDelay))
+	return c.checkOrSchedule(camera, node.ChangedAt.Add(dampingDelay))
 }
 
-// planRecovery returns a new pair for a camera of other processes if both have failed, or if the
-// survivor has not taken over.
-func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
-	current := camera.record.Pair
-	ownerFailedAt, replicaFailedAt := c.getFailureTime(camera, current.Owner), c.getFailureTime(camera, current.Replica)
-	firstFailedAt, lastFailedAt := min(ownerFailedAt, replicaFailedAt), max(ownerFailedAt, replicaFailedAt)
-	if firstFailedAt == media.Never || (!c.view.IsComplete() && !c.checkOrSchedule(c.startedAt.Add(startupTimeout))) {
-		return record.Pair{}
-	}
-	if lastFailedAt == media.Never {
-		survivor := current.Owner
-		if ownerFailedAt != media.Never {
-			survivor = current.Replica
-		}
-		if !c.view.IsAlive(survivor) || !c.checkOrSchedule(firstFailedAt.Add(recoveryDelay)) {
-			return record.Pair{}
-		}
-		return c.completePair(camera, c.view.Node(survivor.Node))
-	}
-	deadline := lastFailedAt
-	if !c.reachesAnyNode(current) {
+// getRecoveryTime returns the time from which a process outside pair may replace it, or media.Never. That is once both members
+// have failed, or once the survivor has taken over no camera for recoveryDelay. appliedAt is when this process learned of pair.
+func (c *Coordinator) getRecoveryTime(pair record.Pair, appliedAt media.Instant) media.Instant {
+	ownerFailedAt, replicaFailedAt := c.getFailureTime(pair.Owner, appliedAt), c.getFailureTime(pair.Replica, appliedAt)
+	firstFailedAt, deadline := min(ownerFailedAt, replicaFailedAt), max(ownerFailedAt, replicaFailedAt)
+	switch survivor := c.findSurvivor(pair); {
+	case firstFailedAt == media.Never:
+		return media.Never
+	case survivor != nil:
+		deadline = max(firstFailedAt, c.index.takenOverAt[survivor.Info.ID]).Add(recoveryDelay)
+	case deadline != media.Never && !c.reachesAnyNode(pair):
 		deadline = deadline.Add(sealTimeout)
 		if !c.view.ReachesMajority() { // The mesh reconnects later than the control state.
 			deadline = max(deadline, c.outage.endedAt.Add(recoveryDelay))
 		}
 	}
-	if !c.view.IsResponsible(camera.id) {
-		deadline = deadline.Add(recoveryDelay)
+	if !c.view.IsComplete() {
+		deadline = max(deadline, c.startedAt.Add(startupTimeout))
 	}
-	if !c.checkOrSchedule(deadline) {
+	return deadline
+}
+
+// observeProgress notes the replacement of a failed member. While the node that should make such changes is making them, the
+// others stay out: their commits would only conflict, and slow the control store further.
+func (c *Coordinator) observeProgress(previous, next *record.Record) {
+	if previous == nil || !previous.IsAssigned() || !next.IsAssigned() || previous.Pair == next.Pair || next.Subcluster != c.view.Subcluster() {
+		return
+	}
+	if survivor := c.findSurvivor(previous.Pair); survivor == nil {
+		c.index.recoveredAt = c.now
+	} else if !c.view.IsAlive(previous.GetPartner(survivor.Member)) {
+		c.index.takenOverAt[survivor.Info.ID] = c.now
+	}
+}
+
+// findSurvivor returns the node of the first member of pair that is alive, or nil.
+func (c *Coordinator) findSurvivor(pair record.Pair) *placement.Node {
+	for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
+		if c.view.IsAlive(member) {
+			return c.view.Node(member.Node)
+		}
+	}
+	return nil
+}
+
+// planRecovery returns a new pair for a camera of other processes of this subcluster, from getRecoveryTime on.
+func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
+	current := camera.record.Pair
+	if camera.record.Subcluster != c.view.Subcluster() {
 		return record.Pair{}
+	}
+	deadline := c.getRecoveryTime(current, camera.pairAppliedAt)
+	if deadline != media.Never && !c.view.IsResponsible(camera.id) {
+		deadline = max(deadline.Add(recoveryDelay), c.index.recoveredAt.Add(recoveryDelay))
+	}
+	if !c.checkOrSchedule(camera, deadline) {
+		return record.Pair{}
+	}
+	if survivor := c.findSurvivor(current); survivor != nil {
+		return c.completePair(camera, survivor)
 	}
 	// After a restart of both nodes, the former placement is balanced and holds the camera's recordings.
 	owner, replica := c.view.Node(current.Owner.Node), c.view.Node(current.Replica.Node)
@@ -111,9 +141,9 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 }
 
 // getFailureTime returns the time from which member counts as failed, or media.Never if it is alive
-// or may be alive behind a partial partition.
-func (c *Coordinator) getFailureTime(camera *cameraState, member mesh.Member) media.Instant {
-	earliest := camera.pairAppliedAt.Add(restartDelay)
+// or may be alive behind a partial partition. appliedAt is when this process learned of its pair.
+func (c *Coordinator) getFailureTime(member mesh.Member, appliedAt media.Instant) media.Instant {
+	earliest := appliedAt.Add(restartDelay)
 	node := c.view.Node(member.Node)
 	switch {
 	case node == nil:

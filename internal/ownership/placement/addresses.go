@@ -22,8 +22,6 @@ type Topology struct {
 	// nodes are sorted by subcluster, and then by ID.
 	nodes        []control.NodeInfo
 	bySubcluster map[control.SubclusterID][]control.NodeInfo
-	// subclusters lists, in rising order, those with enough nodes for a pair.
-	subclusters []control.SubclusterID
 }
 
 // NewTopology returns the Topology of a node table that is sorted by ID.
@@ -36,9 +34,6 @@ func NewTopology(nodes []control.NodeInfo) *Topology {
 	}
 	for _, subcluster := range slices.Sorted(maps.Keys(t.bySubcluster)) {
 		t.nodes = append(t.nodes, t.bySubcluster[subcluster]...)
-		if len(t.bySubcluster[subcluster]) >= 2 {
-			t.subclusters = append(t.subclusters, subcluster)
-		}
 	}
 	return t
 }
@@ -49,11 +44,11 @@ func (t *Topology) getDefaultSubcluster(camera media.CameraID) control.Subcluste
 	if len(t.nodes) == 0 {
 		return 0
 	}
-	return t.nodes[uint64(hashCamera(camera))*uint64(len(t.nodes))>>32].Subcluster
+	return t.nodes[uint64(HashCamera(camera))*uint64(len(t.nodes))>>32].Subcluster
 }
 
-// hashCamera is Fibonacci hashing, which spreads any range of IDs evenly over the 32-bit values.
-func hashCamera(camera media.CameraID) uint32 {
+// HashCamera is Fibonacci hashing, which spreads any range of IDs evenly over the 32-bit values.
+func HashCamera(camera media.CameraID) uint32 {
 	const goldenRatioMultiplier = 0x9e3779b9
 	return uint32(camera) * goldenRatioMultiplier
 }

@@ -72,7 +72,7 @@ func (v *View) addLoad(pair record.Pair, count int) {
 // Loads returns a copy of every node's load.
 func (v *View) Loads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
 
-// ChooseOwner returns the fittest, least loaded node that has a possible replica, or nil.
+// ChooseOwner returns the fittest, least loaded node of the subcluster that has a possible replica, or nil.
 func (v *View) ChooseOwner(camera media.CameraID) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
 		return node.Penalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
@@ -111,8 +111,11 @@ func (v *View) chooseNode(camera media.CameraID, rateNode func(*Node) (penalty, 
 	return best
 }
 
-// CanReplaceSelf reports whether two other nodes that are not stopping can form a pair.
+// CanReplaceSelf reports whether two other nodes of the subcluster that are not stopping can form a pair, or else whether
+// this node is draining and its cameras leave for another subcluster.
 func (v *View) CanReplaceSelf() bool {
-	others := slices.DeleteFunc(slices.Clone(v.nodes), func(node *Node) bool { return node.Info.ID == v.self.Node || node.Health.Stopping })
-	return slices.ContainsFunc(others, func(node *Node) bool { return slices.ContainsFunc(others, node.CanPairWith) })
+	others := filterNodes(v.nodes, func(node *Node) bool { return node.Info.ID != v.self.Node && !node.Health.Stopping })
+	own := v.Node(v.self.Node)
+	return slices.ContainsFunc(others, func(node *Node) bool { return slices.ContainsFunc(others, node.CanPairWith) }) ||
+		own != nil && own.Info.Draining && v.GetEvacuationTime(v.subcluster) != media.Never
 }

@@ -24,17 +24,22 @@ type Node struct {
 	// ChangedAt is when Reachable or the process last changed.
 	ChangedAt media.Instant
 	damping   damping
+	// isReachedByLink is set if a voter or another node with a link to this one reaches the node.
+	isReachedByLink bool
 }
 
 // View holds the nodes and the number of cameras on each.
 type View struct {
-	self mesh.Member
-	// nodes is sorted by ID.
+	self       mesh.Member
+	subcluster control.SubclusterID
+	// nodes holds those of subcluster, sorted by ID. nodesByID holds all nodes of the cluster.
 	nodes     []*Node
 	nodesByID map[mesh.NodeID]*Node
-	loads     map[mesh.NodeID]Load
-	pairLoads map[nodePair]int
-	// majorityReachedAt is when this process last began to reach a majority of the nodes.
+	// subclusters is sorted by ID.
+	subclusters []*subcluster
+	loads       map[mesh.NodeID]Load
+	pairLoads   map[nodePair]int
+	// majorityReachedAt is when this process last began to reach a majority of nodes.
 	majorityReachedAt media.Instant
 	reachesMajority   bool
 }
@@ -48,38 +53,55 @@ func NewView(self mesh.Member) *View {
 type Observation struct {
 	// Nodes is the node table, sorted by ID.
 	Nodes []control.NodeInfo
-	Peers []mesh.PeerState
+	// Peers is the result of mesh.Mesh.ListNodeStates, and Links that of mesh.Mesh.Links.
+	Peers, Links []mesh.PeerState
 	// Health is this process's own.
 	Health mesh.Health
 }
 
 // ApplyObservation replaces the nodes' states.
 func (v *View) ApplyObservation(now media.Instant, observation Observation) {
-	own := mesh.PeerState{Member: v.self, Reachable: true, Health: observation.Health}
-	states := map[mesh.NodeID]mesh.PeerState{}
-	for _, peer := range observation.Peers {
-		states[peer.Member.Node] = peer
-		if peer.Reachable {
-			own.Reaches = append(own.Reaches, peer.Member.Node)
-		}
-	}
-	states[v.self.Node] = own
-	reachedMajority := v.reachesMajority
-	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(observation.Nodes); v.reachesMajority && !reachedMajority {
-		v.majorityReachedAt = now
-	}
-
 	previous := v.nodesByID
-	v.nodes, v.nodesByID = nil, map[mesh.NodeID]*Node{}
+	v.nodes, v.nodesByID = nil, make(map[mesh.NodeID]*Node, len(observation.Nodes))
 	for _, info := range observation.Nodes {
 		node := previous[info.ID]
 		if node == nil {
 			node = &Node{ChangedAt: now}
 		}
-		node.Info = info
-		node.applyState(now, states[info.ID])
-		v.nodes, v.nodesByID[info.ID] = append(v.nodes, node), node
+		node.Info, node.isReachedByLink, v.nodesByID[info.ID] = info, false, node
+		if info.ID == v.self.Node {
+			v.subcluster = info.Subcluster
+		}
 	}
+	own := mesh.PeerState{Member: v.self, Reachable: true, Health: observation.Health}
+	for _, info := range observation.Nodes {
+		node := v.nodesByID[info.ID]
+		if info.Subcluster == v.subcluster {
+			v.nodes = append(v.nodes, node)
+		}
+		if info.ID == v.self.Node {
+			continue
+		}
+		state, _ := mesh.FindState(observation.Peers, info.ID)
+		if node.applyState(now, state); state.Reachable && info.Subcluster == v.subcluster {
+			own.Reaches = append(own.Reaches, info.ID)
+		}
+	}
+	if node := v.nodesByID[v.self.Node]; node != nil {
+		node.applyState(now, own)
+	}
+	for _, link := range observation.Links {
+		for _, id := range link.Reaches {
+			if node := v.nodesByID[id]; node != nil && link.Reachable {
+				node.isReachedByLink = true
+			}
+		}
+	}
+	reachedMajority := v.reachesMajority
+	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(v.nodes); v.reachesMajority && !reachedMajority {
+		v.majorityReachedAt = now
+	}
+	v.updateSubclusters(now, observation.Nodes)
 }
 
 func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
@@ -95,10 +117,13 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 // Node returns nil if id is not in the node table.
 func (v *View) Node(id mesh.NodeID) *Node { return v.nodesByID[id] }
 
-// MajorityReachedAt returns when this process last began to reach a majority of the nodes.
+// CountNodes returns the number of nodes in the node table.
+func (v *View) CountNodes() int { return len(v.nodesByID) }
+
+// MajorityReachedAt returns when this process last began to reach a majority of its subcluster.
 func (v *View) MajorityReachedAt() media.Instant { return v.majorityReachedAt }
 
-// ReachesMajority reports whether this process reaches a majority of the nodes.
+// ReachesMajority reports whether this process reaches a majority of its subcluster.
 func (v *View) ReachesMajority() bool { return v.reachesMajority }
 
 // IsAlive reports whether the process member is reachable.
@@ -107,31 +132,22 @@ func (v *View) IsAlive(member mesh.Member) bool {
 	return node != nil && node.Reachable && node.Member == member
 }
 
-// IsReachedByPeer reports whether this process or any node that it reaches can reach id.
+// IsReachedByPeer reports whether this process or any node that it reaches can reach id. For a node of this
+// subcluster, only this subcluster's nodes count.
 func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
+	if node := v.Node(id); node != nil && node.Info.Subcluster != v.subcluster {
+		return node.Reachable || node.isReachedByLink
+	}
 	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Reachable && slices.Contains(node.Reaches, id) })
 }
 
-// IsComplete reports whether every node reaches every other.
+// IsComplete reports whether every node of the subcluster reaches every other.
 func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })
 }
 
-// HasOutdatedNode reports whether any node may run an earlier release.
-func (v *View) HasOutdatedNode() bool {
-	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.IsOutdated })
-}
-
-// ReachablePeers returns the other reachable nodes, in rising order.
-func (v *View) ReachablePeers() []mesh.NodeID {
-	if own := v.Node(v.self.Node); own != nil {
-		return own.Reaches
-	}
-	return nil
-}
-
 // IsResponsible reports whether this process acts first for a camera that has no live member. The
-// cameras are divided among the reachable nodes, so that their commits do not conflict.
+// cameras are divided among the reachable nodes of the subcluster, so that their commits do not conflict.
 func (v *View) IsResponsible(camera media.CameraID) bool {
 	count, ownIndex := 0, -1
 	for _, node := range v.nodes {

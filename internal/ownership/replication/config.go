@@ -53,7 +53,6 @@ func (e EpochTooLowError) Error() string { return fmt.Sprintf("session requires 
 
 // Network is the state of mesh.Mesh that a Replicator reads.
 type Network interface {
-	Peers() []mesh.PeerState
 	QueueUsage(to mesh.NodeID, kind mesh.Kind) float64
 	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }

@@ -14,6 +14,7 @@ func (r *Replicator) HandleCommit(commit store.Commit, isSynced bool) {
 	case s.role == roleOwner:
 		r.dropFrames(s, commit.Range)
 	case isSynced:
+		r.startSweeping(s)
 		s.reported[0].Add(commit.Range)
 		r.sendMessage(s, &message{kind: typeDurable, sequences: commit.Range})
 	default:

@@ -3,10 +3,8 @@ package replication
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -14,8 +12,6 @@ import (
 // that nobody watches wait until the first is extentDuration old. Each frame is an entry:
 //
 //	| earliest capture (8) | demand (1) | frame | source delay (1) |
-//
-// An outdated node sends one entry without its last field, and ignores what follows the first frame.
 const (
 	extentDuration  = 180 * time.Millisecond
 	maxExtentBytes  = 128 << 10
@@ -66,7 +62,7 @@ func (s *stream) extendExtent(frame *liveFrame) {
 // selectExtent returns the unsent frames, at least one, that share the next message.
 func (r *Replicator) selectExtent(s *stream) []liveFrame {
 	unsent := s.pending[s.sentCount:]
-	if len(unsent) == 1 || r.isOutdated(s.partner) {
+	if len(unsent) == 1 {
 		return unsent[:1]
 	}
 	size := 0
@@ -76,8 +72,4 @@ func (r *Replicator) selectExtent(s *stream) []liveFrame {
 		}
 	}
 	return unsent
-}
-
-func (r *Replicator) isOutdated(member mesh.Member) bool {
-	return slices.ContainsFunc(r.config.Network.Peers(), func(peer mesh.PeerState) bool { return peer.IsOutdated && peer.Member == member })
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -21,18 +20,15 @@ func (c *testCluster) joinUnwatched() {
 	c.first.applyEffects()
 }
 
-func TestUnwatchedFramesShareAMessageUnlessTheReplicaIsOutdated(t *testing.T) {
-	for isOutdated, expectedMessageCount := range map[bool]int{false: 1, true: 3} {
-		c := newTestCluster(t)
-		c.peers = []mesh.PeerState{{Member: c.second.config.Self, IsOutdated: isOutdated}}
-		c.submitUnwatched(t, 0, 3)
-		assert.Zero(t, c.extentCount)
-		assert.True(t, c.first.AcceptsBackfill(unwatchedCamera))
-		c.runFor(extentDuration + sweepInterval)
-		assert.Equal(t, expectedMessageCount, c.extentCount)
-		assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
-		assert.Len(t, c.second.appended, 3)
-	}
+func TestUnwatchedFramesShareAMessage(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 3)
+	assert.Zero(t, c.extentCount)
+	assert.True(t, c.first.AcceptsBackfill(unwatchedCamera))
+	c.runFor(extentDuration + sweepInterval)
+	assert.Equal(t, 1, c.extentCount)
+	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+	assert.Len(t, c.second.appended, 3)
 }
 
 func TestJoinFlushesTheExtent(t *testing.T) {

@@ -49,7 +49,6 @@ type testCluster struct {
 	congestedKinds       []mesh.Kind
 	sentFrameCount       int
 	extentCount          int
-	peers                []mesh.PeerState
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -127,8 +126,6 @@ func (c *testCluster) countFrames(data []byte) {
 		c.sentFrameCount++
 	}
 }
-
-func (p *testProcess) Peers() []mesh.PeerState { return p.cluster.peers }
 
 func (p *testProcess) QueueUsage(_ mesh.NodeID, kind mesh.Kind) float64 {
 	if slices.Contains(p.cluster.congestedKinds, kind) {

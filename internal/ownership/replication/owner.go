@@ -40,9 +40,10 @@ func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCoun
 // only queues live frames, for a next epoch with the same owner.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
 	s := r.streams.Get(delivery.Camera)
-	switch {
-	case s == nil || s.role != roleOwner || s.record.Epoch != epoch:
+	if s == nil || s.role != roleOwner || s.record.Epoch != epoch {
 		return ErrStaleEpoch
+	}
+	switch r.startSweeping(s); {
 	case !s.isIssued(delivery.Sequence.Incarnation()):
 		return ErrUnissuedSequence
 	case s.isWithheld(delivery.CaptureTime):

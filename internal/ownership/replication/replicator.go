@@ -13,10 +13,10 @@ type Replicator struct {
 	effects *Effects
 
 	streams media.CameraMap[stream]
-	// orderedStreams fixes the order of sweeps. It holds removed streams until the next sweep.
-	orderedStreams []*stream
-	memory         memoryBudget
-	statistics     Statistics
+	// sweptStreams holds the streams that may have a timeout. A stream enters with any input, and leaves once it is idle.
+	sweptStreams []*stream
+	memory       memoryBudget
+	statistics   Statistics
 	// acceptedFrames is scratch space.
 	acceptedFrames []liveFrame
 
@@ -42,6 +42,9 @@ func (r *Replicator) Statistics() Statistics {
 func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
 	m, err := parseMessage(data)
 	s := r.streams.Get(m.camera)
+	if s != nil {
+		r.startSweeping(s)
+	}
 	switch {
 	case err != nil:
 		r.statistics.MalformedMessages++
@@ -72,8 +75,11 @@ func (r *Replicator) Tick(now media.Instant) {
 	if isSettleDue {
 		r.nextSettleAt = now.Add(settleInterval)
 	}
-	r.orderedStreams = slices.DeleteFunc(r.orderedStreams, func(s *stream) bool { return s.isRemoved })
-	for _, s := range r.orderedStreams {
+	r.sweptStreams = slices.DeleteFunc(r.sweptStreams, func(s *stream) bool {
+		s.isSwept = !s.isRemoved && (!isSettleDue || s.hasTimeouts())
+		return !s.isSwept
+	})
+	for _, s := range r.sweptStreams {
 		if s.IsActive && now.Sub(s.lastFrameAt) > idleTimeout {
 			setStatusField(r, s, &s.IsActive, false)
 			r.releaseHistory(s)
@@ -85,6 +91,21 @@ func (r *Replicator) Tick(now media.Instant) {
 			r.sweepOwnedStream(now, s, isSettleDue)
 		}
 	}
+}
+
+func (r *Replicator) startSweeping(s *stream) {
+	if !s.isSwept {
+		s.isSwept, s.reportedAt, r.sweptStreams = true, r.nextSweepAt, append(r.sweptStreams, s)
+	}
+}
+
+// hasTimeouts reports whether a sweep could change the stream.
+func (s *stream) hasTimeouts() bool {
+	if s.IsActive || len(s.reported[0])+len(s.reported[1]) > 0 {
+		return true
+	}
+	return s.role == roleOwner && !s.IsSealed &&
+		(!s.IsSynchronized || len(s.pending)+len(s.backfill)+len(s.ledger.unacknowledged)+s.backfillPauseSweeps > 0)
 }
 
 func (r *Replicator) sweepOwnedStream(now media.Instant, s *stream, isSettleDue bool) {

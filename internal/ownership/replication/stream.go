@@ -13,7 +13,8 @@ type stream struct {
 	partner mesh.Member
 
 	Status
-	isRemoved bool
+	// isSwept says that Replicator.sweptStreams lists the stream.
+	isRemoved, isSwept bool
 	// lastAccepted holds the newest live frames that a replica accepted in this or an inherited epoch,
 	// so no viewer has newer ones.
 	lastAccepted media.SeriesSequences
@@ -96,7 +97,7 @@ func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
 	}
 	r.RemoveCamera(committed.Camera)
 	r.streams.Set(committed.Camera, s)
-	r.orderedStreams = append(r.orderedStreams, s)
+	r.startSweeping(s)
 	if s.role == roleOwner {
 		r.sendProbe(now, s)
 	} else {

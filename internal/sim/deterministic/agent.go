@@ -55,8 +55,11 @@ func newAgent(c *camera) *agent {
 	return a
 }
 
-func (a *agent) getEdge(path int, port bond.PortIndex) *node {
+func (a *agent) getEdge(path int, port bond.PortIndex, address string) *node {
 	s := a.sim
+	if addressed := s.findAddressedNode(address); addressed != nil {
+		return addressed
+	}
 	if !s.config.IsLoadBalanced {
 		return s.nodes[(a.firstEdgeIndexes[path]+int(port))%len(s.nodes)]
 	}
@@ -129,7 +132,7 @@ func (a *agent) sendDatagrams() {
 		if !isDue {
 			break
 		}
-		edge, data := a.getEdge(datagram.Path, datagram.Port), bytes.Clone(datagram.Payload)
+		edge, data := a.getEdge(datagram.Path, datagram.Port, datagram.Address), bytes.Clone(datagram.Payload)
 		a.crossPath(datagram.Path, func() {
 			if p := edge.process; p != nil {
 				p.receiveDatagram(a, datagram.Port, data)

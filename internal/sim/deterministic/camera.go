@@ -62,6 +62,9 @@ func newCamera(s *Simulation, id media.CameraID) *camera {
 		},
 		sentFrames: map[media.Sequence]*sentFrame{}, owners: map[media.Epoch]uint64{}, endedAt: map[media.Epoch]media.Instant{},
 	}
+	if addresses := s.listAddresses(nil, id); addresses != nil {
+		c.key.Addresses = addresses
+	}
 	s.control.swapRecord(record.New(id, c.key.Private.Public()))
 	c.agent, c.viewer = newAgent(c), newViewer(c)
 	s.scheduleAfter(s.drawDuration(100*time.Millisecond, 500*time.Millisecond), c.agent.startRun)

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -131,6 +132,7 @@ func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 	if next.IsAssigned() && next.Owner.Node == next.Replica.Node {
 		s.reportViolation("under_replicated", "camera %d: pair %v is on one node", next.Camera, next.Pair)
 	}
+	s.checkSubclusters(previous, next)
 	if int(next.Camera) > len(s.cameras) {
 		return
 	}
@@ -141,6 +143,30 @@ func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && (!isMove || epoch != next.Previous.Epoch) {
 			c.endedAt[epoch] = s.now
 		}
+	}
+}
+
+// checkSubclusters verifies that a pair is in the record's subcluster, and that the list of footage only grows.
+func (s *Simulation) checkSubclusters(previous, next *record.Record) {
+	if !previous.IsUnplaced && previous.Subcluster != next.Subcluster {
+		s.summary.Evacuations++
+	}
+	for _, member := range [...]mesh.Member{next.Owner, next.Replica} {
+		if next.IsAssigned() && (next.IsUnplaced || s.getNode(member.Node).info.Subcluster != next.Subcluster) {
+			s.reportViolation("split_pair", "camera %d: pair %v is not in subcluster %d", next.Camera, next.Pair, next.Subcluster)
+		}
+	}
+	for _, subcluster := range previous.ListFootageSubclusters() {
+		if !slices.Contains(next.ListFootageSubclusters(), subcluster) {
+			s.reportViolation("unlisted_footage", "camera %d: subcluster %d has left the list", next.Camera, subcluster)
+		}
+	}
+}
+
+// checkFootageIsListed runs before n stores a frame of the camera.
+func (c *camera) checkFootageIsListed(n *node) {
+	if current := c.getRecord(); !slices.Contains(current.ListFootageSubclusters(), n.info.Subcluster) {
+		c.sim.reportViolation("unlisted_footage", "camera %d: node %d stores a frame, and %+v lacks its subcluster", c.id, n.info.ID, current.Subclusters)
 	}
 }
 

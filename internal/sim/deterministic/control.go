@@ -71,7 +71,8 @@ func (c *controlStore) drawLatency() time.Duration {
 	if c.slowPeriods > 0 {
 		return c.sim.drawDuration(0, time.Second)
 	}
-	return c.sim.drawDuration(time.Millisecond, 10*time.Millisecond)
+	// A request and its response each cross to the leader's site, which needs an answer from one more.
+	return c.sim.config.SiteRoundTrip + c.sim.drawDuration(time.Millisecond, 10*time.Millisecond)
 }
 
 func (c *controlStore) startRequest(p *process, request *coordinator.Request) {

@@ -20,6 +20,10 @@ import (
 func (p *process) startDataPlane() {
 	s := p.sim
 	shardCount := 1 + s.random.IntN(3)
+	var ownAddress string
+	if !s.config.IsLoadBalanced {
+		ownAddress = p.node.info.IngestAddress
+	}
 	p.shards = shard.NewGroup(shard.Config{
 		ShardCount: shardCount,
 		Limits: shard.Limits{
@@ -33,8 +37,8 @@ func (p *process) startDataPlane() {
 		Demand:        p.hub.Demand,
 		Health:        func() mesh.Health { return p.health },
 		LacksQuorum:   func() bool { return p.lacksQuorum },
-		Addresses:     func() []string { return nil },
-		ListAddresses: func(media.CameraID) []string { return nil },
+		ListAddresses: func(camera media.CameraID) []string { return s.listAddresses(p, camera) },
+		OwnAddress:    ownAddress,
 		Logger:        slog.New(slog.DiscardHandler),
 	})
 	p.outputs = shard.Outputs{

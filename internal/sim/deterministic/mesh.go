@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ownership/coordinator"
 )
 
 // laneDelays holds the longest ordinary delay of each lane.
@@ -16,6 +17,8 @@ type link struct {
 	lanes [mesh.LaneCount]lane
 	// cuts holds back every lane, and heartbeatLosses only the heartbeats.
 	cuts, heartbeatLosses int
+	// recordDelays put the announcements on the control lane, so that its stall holds back all that a coordinator sends.
+	recordDelays int
 }
 
 // lane models one TCP connection: messages arrive in order, late if it is held back, or not at all if
@@ -54,6 +57,9 @@ func (l *link) resetLanes() {
 
 // sendInput queues an input of the given size for the current process of a node.
 func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func(*process)) bool {
+	if p.OpenLink(to); to == p.self.Node {
+		return false
+	}
 	destination := p.sim.getNode(to)
 	receiver := destination.process
 	if receiver == nil {
@@ -63,18 +69,22 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 		return false
 	}
 	l, laneIndex := p.node.getLink(destination), kind.LaneIndex()
+	if kind == mesh.KindAnnouncement && l.recordDelays > 0 {
+		laneIndex = 0
+	}
 	ln := &l.lanes[laneIndex]
 	ln.queue = append(ln.queue, queuedMessage{int64(size), func() { receiver.deliverInput(func() { input(receiver) }) }})
 	ln.queuedBytes += int64(size)
+	delay := max(p.findSession(to).connectedAt.Sub(p.sim.now), 0) + p.sim.getSiteDelay(p.node, destination)
 	p.node.transmitInOrder(func() {
-		p.sim.scheduleAfter(p.sim.drawDuration(0, laneDelays[laneIndex]), func() { l.deliverQueued(laneIndex, 1) })
+		p.sim.scheduleAfter(delay+p.sim.drawDuration(0, laneDelays[laneIndex]), func() { l.deliverQueued(laneIndex, 1) })
 	})
 	return true
 }
 
 // Send models mesh.Mesh.Send.
 func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
-	if kind == mesh.KindOwnership && p.losesAnnouncements {
+	if slices.Contains(coordinator.MessageKinds, kind) && p.losesAnnouncements {
 		return true
 	}
 	data := slices.Concat(parts...)

@@ -71,7 +71,8 @@ func (c *camera) hideRecordsFromPair() func() {
 	for _, member := range c.getMemberNodes() {
 		counters = append(counters, &member.watchStalls)
 		for _, sender := range c.sim.nodes {
-			links, counters = append(links, sender.getLink(member)), append(counters, &sender.getLink(member).lanes[0].stalls)
+			l := sender.getLink(member)
+			links, counters = append(links, l), append(counters, &l.lanes[0].stalls, &l.recordDelays)
 		}
 	}
 	lower := raiseCounters(counters...)

@@ -39,6 +39,9 @@ func newNode(s *Simulation, index int) *node {
 	if s.config.DomainCount > 0 {
 		n.info.FailureDomain = strconv.Itoa(index % s.config.DomainCount)
 	}
+	if s.config.SubclusterCount > 0 {
+		s.assignSubcluster(&n.info)
+	}
 	return n
 }
 

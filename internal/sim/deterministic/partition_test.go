@@ -29,18 +29,6 @@ func isolateFirstTwo(s *Simulation, nodes []*node) func() { return s.isolateNode
 
 func cutFirstLink(s *Simulation, nodes []*node) func() { return s.cutBetween(nodes[:1], nodes[1:2]) }
 
-// cutBetween cuts both directions of each link between a node of left and a node of right.
-func (s *Simulation) cutBetween(left, right []*node) (heal func()) {
-	var links []*link
-	for _, a := range left {
-		for _, b := range right {
-			s.writeTrace("the link between nodes %d and %d is cut", a.info.ID, b.info.ID)
-			links = append(links, a.getLink(b), b.getLink(a))
-		}
-	}
-	return s.cutLinks(links...)
-}
-
 // Each seed applies one topology twice, to different nodes. The first time it is the only fault, and every camera
 // must be live while it lasts. The second time it outlasts a schedule of the faults of TestRandomFaults.
 func TestRandomLastingPartitions(t *testing.T) {

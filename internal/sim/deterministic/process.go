@@ -71,17 +71,22 @@ func newProcess(n *node) *process {
 	}
 	var storeErr, hubErr error
 	p.store, storeErr = p.openStore()
-	p.hub, hubErr = fanout.New(fanout.Config{Mesh: p, CacheBytes: unlimitedBytes, Now: p.getNow})
+	p.hub, hubErr = fanout.New(fanout.Config{
+		Mesh: p, CacheBytes: unlimitedBytes, Now: p.getNow,
+		OnDemandChange: func(camera media.CameraID) { p.shards.ReviewCameras([]media.CameraID{camera}) },
+	})
 	if !s.requireSuccess(cmp.Or(storeErr, hubErr)) {
 		return nil
 	}
 	s.checkRecovery(n, p.store)
 	p.startDataPlane()
 	p.coordinator = coordinator.New(0, p.self)
-	p.Handle(mesh.KindOwnership, func(from mesh.Member, data []byte) {
-		p.coordinator.HandleMessage(p.getNow(), from, data)
-		p.applyCoordinatorEffects()
-	})
+	for _, kind := range coordinator.MessageKinds {
+		p.Handle(kind, func(from mesh.Member, data []byte) {
+			p.coordinator.HandleMessage(p.getNow(), from, data)
+			p.applyCoordinatorEffects()
+		})
+	}
 	p.scheduleWhileRunning(tickInterval, p.runTick)
 	p.scheduleWhileRunning(shard.PollInterval, p.pollShards)
 	return p
@@ -104,7 +109,7 @@ func (p *process) applyCoordinatorEffects() {
 		p.sim.noteAppliedMove(p.self, update.Record)
 	}
 	for _, message := range effects.Messages {
-		p.Send(message.To, mesh.KindOwnership, message.Body)
+		p.Send(message.To, message.Kind, message.Body)
 	}
 	for _, request := range effects.Requests {
 		p.sim.control.startRequest(p, request)
@@ -151,7 +156,7 @@ func (p *process) runTick() {
 	p.sim.control.deliverWatch(p)
 	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
 		p.isViewStale = false
-		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.peers), Health: p.health}
+		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.nodeStates), Links: p.links, Health: p.health}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}
 	for _, report := range p.reports {
@@ -166,7 +171,7 @@ func (p *process) updateQuorum() {
 	if p.sim.control.isAvailableTo(p.node) {
 		p.leaderSeenAt = p.getNow()
 	}
-	p.lacksQuorum = p.getNow().Sub(p.leaderSeenAt) >= quorumTimeout || mesh.LacksMostVoters(p.self.Node, p.sim.listNodeInfos(), p.peers)
+	p.lacksQuorum = p.getNow().Sub(p.leaderSeenAt) >= quorumTimeout || mesh.LacksMostVoters(p.self.Node, p.sim.listNodeInfos(), p.permanentLinks)
 }
 
 func (s *Simulation) listNodeInfos() (infos []control.NodeInfo) {
@@ -183,6 +188,7 @@ func (p *process) updateHealth() {
 		DiskFull:    stored.Full,
 		DiskStalled: stored.Stalled || isStalled,
 		Stopping:    p.isStopping,
+		LacksQuorum: p.lacksQuorum,
 		Degraded:    p.sim.degradedNode == p.node,
 	}
 	p.isViewStale = p.isViewStale || health != p.health

@@ -40,10 +40,12 @@ func RunSeed(seed uint64, trace io.Writer) (Summary, error) {
 
 // scheduleFaults returns the time by which all faults have ended. Each run uses a random subset of the
 // kinds of fault, so that some runs repeat and combine a few kinds many times.
-func (s *Simulation) scheduleFaults() (lastEnd time.Duration) {
+func (s *Simulation) scheduleFaults() (lastEnd time.Duration) { return s.scheduleFaultsFrom(faults) }
+
+func (s *Simulation) scheduleFaultsFrom(kinds []fault) (lastEnd time.Duration) {
 	var choices []fault
 	for share := 0.1 + 0.6*s.random.Float64(); len(choices) == 0; {
-		for _, f := range faults {
+		for _, f := range kinds {
 			if s.drawBool(share) {
 				choices = append(choices, slices.Repeat([]fault{f}, f.weight)...)
 			}

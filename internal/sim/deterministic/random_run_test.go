@@ -8,10 +8,11 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/fieldcam/internal/media"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
 )
 
 var (
@@ -21,18 +22,26 @@ var (
 	restartCameraCount = flag.Int("restart-cameras", 800, "number of cameras in TestWholeClusterRestartReassignsEveryCamera")
 )
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, RunSeed) }
+
+func TestRandomSiteFaults(t *testing.T) {
+	total := runSeeds(t, max(*seedCount/4, 1), RunSiteSeed)
+	if *seedCount >= defaultSeedCount {
+		assert.NotZero(t, total.OpenedLinks)
+	}
+}
+
+func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summary, error)) (total Summary) {
 	var trace io.Writer
 	if *seedCount == 1 {
 		trace = os.Stdout
 	}
-	var total Summary
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range *seedCount {
+	for index := range count {
 		group.Go(func() error {
-			summary, err := RunSeed(*firstSeed+index, trace)
+			summary, err := runSeed(*firstSeed+index, trace)
 			if err != nil {
 				t.Error(err)
 			}
@@ -42,6 +51,8 @@ func TestRandomFaults(t *testing.T) {
 			total.Faults += summary.Faults
 			total.EpochChanges += summary.EpochChanges
 			total.UnsealedEpochs += summary.UnsealedEpochs
+			total.Evacuations += summary.Evacuations
+			total.OpenedLinks += summary.OpenedLinks
 			total.Revocations += summary.Revocations
 			total.AcknowledgedFrames += summary.AcknowledgedFrames
 			for series := range media.SeriesCount {
@@ -53,14 +64,15 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	t.Logf("%d seeds: %+v", *seedCount, total)
+	t.Logf("%d seeds: %+v", count, total)
+	return total
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(3) {
-		first, err := RunSeed(seed, nil)
+	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed} {
+		first, err := runSeed(uint64(seed), nil)
 		require.NoError(t, err)
-		second, err := RunSeed(seed, nil)
+		second, err := runSeed(uint64(seed), nil)
 		require.NoError(t, err)
 		assert.Equal(t, first, second)
 	}

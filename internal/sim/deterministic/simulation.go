@@ -28,6 +28,10 @@ type Config struct {
 	NodeCount, CameraCount int
 	// DomainCount, if not zero, spreads the nodes over that many failure domains.
 	DomainCount int
+	// SubclusterCount, if not zero, divides the nodes into that many subclusters, with six voters. The domains are then sites,
+	// SiteRoundTrip apart, and each node has its own ingest address unless IsLoadBalanced is set.
+	SubclusterCount int
+	SiteRoundTrip   time.Duration
 	// IsLoadBalanced lands each new source port on a random node, failed ones included, so the time to
 	// reach a working node has no bound. Otherwise a path moves on to the next node.
 	IsLoadBalanced bool
@@ -70,8 +74,10 @@ type Simulation struct {
 type Summary struct {
 	Steps, Faults                uint64
 	EpochChanges, UnsealedEpochs uint64
-	Revocations                  uint64
-	AcknowledgedFrames           uint64
+	// Evacuations counts the cameras that changed their subcluster, and OpenedLinks the links that were opened on demand.
+	Evacuations, OpenedLinks uint64
+	Revocations              uint64
+	AcknowledgedFrames       uint64
 	// DeliveredFrames and Gaps are indexed by series.
 	DeliveredFrames, Gaps [media.SeriesCount]uint64
 	// Digest depends on the time and order of every acknowledgement and delivery.
