@@ -27,13 +27,15 @@ const (
 
 // estimateSizes returns the total rate of the video, and the size of both copies of the recordings.
 func (r *run) estimateSizes() (bytesPerSecond, dataBytes float64) {
+	var backlogBytes float64
 	for _, camera := range r.plan.Cameras {
-		bytesPerSecond += scenario.BytesPerSecond(camera.Encoder.Kbps + camera.Tracks.AudioKbps)
+		bytesPerSecond += camera.GetNominalRate()
+		backlogBytes += camera.GetNominalRate() * camera.Backlog.Seconds()
 		if low := camera.Tracks.Low; low != nil {
 			bytesPerSecond += scenario.BytesPerSecond(low.Kbps)
 		}
 	}
-	return bytesPerSecond, 2 * bytesPerSecond * r.plan.Scenario.CaptureEnd().Seconds()
+	return bytesPerSecond, 2 * (backlogBytes + bytesPerSecond*r.plan.Scenario.CaptureEnd().Seconds())
 }
 
 // prepareCapacity checks that the recordings fit in the data directory, and prepares the memory.
@@ -52,8 +54,11 @@ func (r *localRun) prepareCapacity(filesystemType string) error {
 	return r.prepareMemory(memoryBytes)
 }
 
-// prepareMemory prefaults the spools, and memoryBytes more.
+// prepareMemory captures the backlogs, and prefaults the spools and memoryBytes more.
 func (r *run) prepareMemory(memoryBytes float64) error {
+	if err := r.emulator.CaptureBacklogs(); err != nil {
+		return err
+	}
 	bytesPerSecond, _ := r.estimateSizes()
 	if err := r.emulator.ReserveSpoolMemory(int(bytesPerSecond * spooledSeconds)); err != nil {
 		return err

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sync/atomic"
+	"time"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/media"
@@ -47,6 +48,7 @@ func (r *deviceRecorder) newObserver() emulator.Observer {
 			OnFirstSent: r.recordFirstSend, OnDurable: r.recordAck, OnSession: r.recordSession, OnRefusal: r.recordRefusal,
 		},
 		OnCapture: r.recordCapture, OnUplink: r.recordUplink, OnRemoteKeyframeRequest: r.recordKeyframeRequest,
+		OnMeteredPacket: r.recordMeteredPacket,
 	}
 }
 
@@ -113,6 +115,12 @@ func (r *deviceRecorder) recordRefusal(now media.Instant, reason error) {
 func (r *deviceRecorder) recordUplink(now media.Instant, size int) {
 	if now < r.revokeTime {
 		r.device.UplinkBytes += int64(size)
+	}
+}
+
+func (r *deviceRecorder) recordMeteredPacket(now media.Instant, size int) {
+	if second := int(now.Sub(0) / time.Second); second < len(r.device.MeteredBytes) {
+		r.device.MeteredBytes[second] += int32(size)
 	}
 }
 

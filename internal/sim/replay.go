@@ -70,7 +70,7 @@ func (r *run) replayAllCameras(ctx context.Context) error {
 			}
 			defer api.Close()
 			for index := worker; index < len(r.history.Cameras) && ctx.Err() == nil; index += workerCount {
-				camera, margin := r.history.Cameras[index], finalReplayMargin+r.plan.Cameras[index].ClockOffset.Abs()
+				camera, margin := r.history.Cameras[index], finalReplayMargin+r.plan.Cameras[index].ClockOffset.Abs()+r.plan.Cameras[index].Backlog
 				camera.FinalReplay = history.Replay{
 					Requested: r.clock.now(), FirstFrame: media.Never,
 					Range:  client.NewTimeRange(r.history.Origin.Time().Add(-margin), time.Now().Add(margin)),

@@ -74,6 +74,8 @@ type run struct {
 	consoles     []*console
 	// addedCameras includes those that never connect.
 	addedCameras []client.CameraID
+	// onDemandGroup is the cluster's group for the cameras with that policy.
+	onDemandGroup string
 	// cameraNamePrefix and a camera's index in the whole plan make its name.
 	cameraNamePrefix string
 	// timelineMutex guards the cameras' Timelines while the workload runs.

@@ -45,6 +45,10 @@ func (r *run) runWorkload(parent context.Context) error {
 	}
 	group.Go(func() error { return r.probeTimelines(ctx) })
 	group.Go(func() error { return r.target.monitorNodes(ctx) })
+	group.Go(func() error {
+		r.endOnDemandPolicy(ctx)
+		return nil
+	})
 	startPeriodicTask(positionSampleInterval, r.samplePositions)
 	r.startActions(ctx, group)
 	startPeriodicTask(sampleInterval, r.sampleMarks)
@@ -64,6 +68,7 @@ func (r *run) runWorkload(parent context.Context) error {
 		return err
 	}
 	r.history.End = r.clock.now()
+	r.recordRequestBounds()
 	r.recordBottleneck(r.site.MeasureUsage(r.history.End))
 	for _, name := range slices.Sorted(maps.Keys(r.cells)) {
 		r.history.Cells = append(r.history.Cells, history.Cell{Name: name, Utilization: r.cells[name].Utilization()})

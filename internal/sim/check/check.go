@@ -62,6 +62,8 @@ func Evaluate(h *history.History, countBound BoundFunc) *Totals {
 		cameraCheck.checkEpochs()
 		cameraCheck.checkRecording()
 		cameraCheck.measureReconnects()
+		cameraCheck.checkFootageRequests()
+		cameraCheck.measureIdleRate()
 		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
 	}
 	c.checkNodes()

@@ -81,13 +81,15 @@ func (c *cameraChecker) checkAcknowledgedFrame(frame *history.Frame, isReplayed 
 	}
 }
 
-// measureFrame adds a spooled frame that the camera itself captured before any revocation.
+// measureFrame adds a spooled frame that the camera itself captured before any revocation. A backlog counts only for
+// the drain and the violations.
 func (c *cameraChecker) measureFrame(frame *history.Frame, isReplayed bool) {
 	recording := &c.Counts.Recording
-	if frame.Track != media.TrackPosition {
+	isBacklog := frame.Captured < 0
+	if frame.Track != media.TrackPosition && !isBacklog {
 		c.RecordedBytes += int64(frame.Size)
 	}
-	if frame.Track == media.TrackVideo {
+	if frame.Track == media.TrackVideo && !isBacklog {
 		countFrame(&recording.WholeRun, frame, isReplayed)
 		if c.isCounted(frame.Captured) {
 			countFrame(&recording.FrameCounts, frame, isReplayed)

@@ -26,6 +26,7 @@ type Totals struct {
 	SiteTrafficBytes             *int64
 	OwnerPictureAge, PositionAge report.Distribution
 	Alerts                       alertTotals
+	Upload                       uploadTotals
 	// These count the frames of all tracks, in the whole run.
 	AcknowledgedCount, ArchiveOnlyCount int
 }
@@ -55,6 +56,7 @@ func (t *Totals) Merge(other *Totals) {
 	t.OwnerPictureAge.Merge(&other.OwnerPictureAge)
 	t.PositionAge.Merge(&other.PositionAge)
 	t.Alerts.merge(&other.Alerts)
+	t.Upload.merge(&other.Upload)
 	t.UplinkBytes += other.UplinkBytes
 	t.RecordedBytes += other.RecordedBytes
 	t.AcknowledgedCount += other.AcknowledgedCount
@@ -88,6 +90,7 @@ func (t *Totals) Summarize() *report.Report {
 		r.Sites.TrafficRatio = report.Divide(*t.SiteTrafficBytes, t.RecordedBytes)
 	}
 	t.Alerts.summarize(r)
+	t.Upload.summarize(r)
 	r.SummarizeCost(t.CameraCount)
 	return r
 }

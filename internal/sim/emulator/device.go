@@ -31,6 +31,8 @@ type Observer struct {
 	OnCapture func(frame core.FrameID, sample core.Sample)
 	// OnUplink reports the size, with IP and UDP headers, of a packet that the agent gave to a modem.
 	OnUplink func(now media.Instant, size int)
+	// OnMeteredPacket reports the same size for each packet that the agent or a node sent on a metered path.
+	OnMeteredPacket func(now media.Instant, size int)
 	// OnRemoteKeyframeRequest reports a keyframe request that reached the source with no live gap in
 	// the agent to explain it. The device uses OnLiveGap itself for this.
 	OnRemoteKeyframeRequest func(now media.Instant)
@@ -44,6 +46,7 @@ type Device struct {
 	spool        *spoolFS
 	modems       []modem
 	agent        *core.Core // Nil between runs.
+	backlogAgent *core.Core // The earlier run, until the first run starts.
 	hasLiveGap   bool       // Since the last keyframe request.
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
@@ -88,22 +91,30 @@ func (d *Device) controlEncoder(now media.Instant) {
 	d.hasLiveGap = false
 }
 
-func (d *Device) startAgent(modems []*bond.Modem) (err error) {
-	start, settings := d.runs[0].Start, d.config.Plan.Encoder
+func (d *Device) newAgentConfig(modems []*bond.Modem) core.Config {
+	settings := d.config.Plan.Encoder
 	config := core.Config{
 		Key:        d.config.StreamKey,
 		FS:         d.spool,
 		Directory:  "spool",
-		PathCount:  len(modems),
+		PathCount:  len(d.modems),
 		Modems:     modems,
 		MaxBitrate: int(settings.Kbps * 1000),
-		WallClock:  media.NewTimestamp(time.Now()).Add(start.Sub(d.loop.readClock()) + d.config.Plan.ClockOffset),
-		Observer:   d.config.Observer.Observer,
 	}
-	config.Observer.OnLiveGap = func(media.Instant) { d.hasLiveGap = true }
 	if settings.IsAdaptive {
 		config.MinBitrate = max(1, int(settings.MinKbps*1000))
 	}
+	return config
+}
+
+func (d *Device) startAgent(modems []*bond.Modem) (err error) {
+	start, origin := d.runs[0].Start, media.NewTimestamp(time.Now()).Add(-d.loop.readClock().Sub(0))
+	if err := d.endBacklogRun(origin); err != nil {
+		return err
+	}
+	config := d.newAgentConfig(modems)
+	config.WallClock, config.Observer = origin.Add(start.Sub(0)+d.config.Plan.ClockOffset), d.config.Observer.Observer
+	config.Observer.OnLiveGap = func(media.Instant) { d.hasLiveGap = true }
 	if d.agent, err = core.New(start, config); err != nil {
 		return fmt.Errorf("start agent: %w", err)
 	}
@@ -140,6 +151,7 @@ func (d *Device) sendDatagrams(now media.Instant) {
 		if onUplink := d.config.Observer.OnUplink; onUplink != nil {
 			onUplink(now, len(datagram.Payload)+link.HeaderSize)
 		}
+		d.modems[datagram.Path].countPacket(now, len(datagram.Payload))
 		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, buffer, &datagram) {
 			buffer = d.loop.allocateBuffer()
 		}

@@ -146,6 +146,7 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 			if !isAccepted {
 				continue
 			}
+			modem.countPacket(tick, len(datagram.Data))
 			// A path's time must not decrease, and its ports lead to different nodes, so the node's delay comes second.
 			transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data))
 			if transit.Arrival += sentAt - datagram.ArrivedAt; transit.Copies > 0 {

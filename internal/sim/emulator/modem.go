@@ -49,6 +49,12 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 	return loop.scheduleUplink(&p, port.hasRoute, m.path.SendUplink(now, size))
 }
 
+func (m *modem) countPacket(now media.Instant, payloadSize int) {
+	if onPacket := m.device.config.Observer.OnMeteredPacket; onPacket != nil && !m.device.config.Plan.Paths[m.index].IsUnmetered() {
+		onPacket(now, payloadSize+link.HeaderSize)
+	}
+}
+
 func (m *modem) openRoute(port *sourcePort, namedAddress string) error {
 	loop := m.device.loop
 	port.address = loop.allocateAddress(m)

@@ -52,6 +52,9 @@ func (s *modelSource) NextSample() core.Sample {
 		marker := media.Marker{Kind: media.MarkerAlert, PressID: alert.GetPressID()}
 		return core.Sample{Track: media.TrackEvent, Keyframe: true, Captured: alert.Time, Payload: marker.Encode()}
 	}
-	frame := s.NextFrame()
+	return newSample(s.NextFrame())
+}
+
+func newSample(frame encoder.Frame) core.Sample {
 	return core.Sample{Track: frame.Track, Keyframe: frame.IsKeyframe, Captured: frame.CaptureTime, Payload: frame.Payload()}
 }

@@ -103,7 +103,7 @@ func (v *vehicle) findDeadline() media.Instant {
 func (v *vehicle) startAgents() error {
 	modems := make([]*bond.Modem, len(v.paths))
 	for i := range modems {
-		modems[i] = bond.NewModem(bond.ModemConfig{})
+		modems[i] = bond.NewModem(bond.ModemConfig{IsUnmetered: v.devices[0].config.Plan.Paths[i].IsUnmetered()})
 	}
 	for _, d := range v.devices {
 		if err := d.startAgent(modems); err != nil {

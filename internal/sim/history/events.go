@@ -11,7 +11,7 @@ func (h *History) writeRunEvents(w *lineWriter) {
 		addInstant("warmup_end_ns", h.WarmupEnd).addInstant("capture_end_ns", h.CaptureEnd).addInstant("end_ns", h.End).
 		addInteger("node_memory_bytes", h.NodeMemoryBytes).endEvent()
 	for _, camera := range h.Cameras {
-		w.beginEvent("camera").addInteger("camera", int64(camera.ID)).addValue("group", camera.Group).endEvent()
+		w.beginEvent("camera").addInteger("camera", int64(camera.ID)).addValue("group", camera.Group).addBool("on_demand", camera.IsOnDemand).endEvent()
 		for _, instant := range camera.Reconnects {
 			w.beginEvent("reconnect").addInteger("camera", int64(camera.ID)).addInstant("time_ns", instant).endEvent()
 		}
@@ -53,6 +53,9 @@ func (h *History) writeCameraEvents(w *lineWriter) {
 
 func (d *Device) writeEvents(begin func(eventType string) *lineWriter) {
 	begin("uplink").addInteger("bytes", d.UplinkBytes).endEvent()
+	if d.MeteredBytes != nil {
+		begin("metered").addValue("bytes_by_second", d.MeteredBytes).endEvent()
+	}
 	for _, session := range d.Sessions {
 		begin("session").addInstant("time_ns", session.Time).addInteger("epoch", int64(session.Epoch)).
 			addDecimalString("owner", session.Owner).addInteger("owner_node", int64(session.OwnerNode)).endEvent()
@@ -140,6 +143,12 @@ func (h *History) writeReplayEvents(w *lineWriter) {
 				w.beginEvent("replay_gap").addInteger("replay", id).addInteger("start_utc_us", int64(gap.Start)).
 					addInteger("end_utc_us", int64(gap.End)).addValue("reason", gap.Reason).addValue("track", gap.Track.String()).endEvent()
 			}
+			for _, request := range camera.FootageRequests {
+				if replay == &request.Replay {
+					w.beginEvent("footage_request").addInteger("replay", id).addInstant("time_ns", request.Requested).
+						addInstant("complete_ns", request.Completed).addInteger("bound_ns", int64(request.Bound)).endEvent()
+				}
+			}
 			id++
 		}
 	}
@@ -188,5 +197,11 @@ func (h *History) writeTimelineEvents(w *lineWriter) {
 	}
 }
 
-// ListReplays returns the camera's replay events, then its final replay.
-func (c *Camera) ListReplays() []*Replay { return append(slices.Clip(c.Replays), &c.FinalReplay) }
+// ListReplays returns the camera's replay events, those of its footage requests, and its final replay.
+func (c *Camera) ListReplays() []*Replay {
+	replays := slices.Clone(c.Replays)
+	for _, request := range c.FootageRequests {
+		replays = append(replays, &request.Replay)
+	}
+	return append(replays, &c.FinalReplay)
+}

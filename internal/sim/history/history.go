@@ -43,15 +43,18 @@ func (h *History) IsMeasured(instant media.Instant) bool {
 type Camera struct {
 	ID    media.CameraID
 	Group string
+	// IsOnDemand is set if the camera had the on_demand policy until the end of capture.
+	IsOnDemand bool
 	// Devices holds the camera itself, then its clones.
 	Devices []*Device
 	// Reconnects are the instants at which the camera's first path returned or its agent restarted.
 	Reconnects    []media.Instant
 	Subscriptions []*Subscription
 	// Replays are those of replay events. FinalReplay is the whole recording after the drain.
-	Replays     []*Replay
-	FinalReplay Replay
-	Timelines   []*Timeline
+	Replays         []*Replay
+	FinalReplay     Replay
+	FootageRequests []*FootageRequest
+	Timelines       []*Timeline
 	// Holdings are recorded after the drain, and only if a timeline reported footage as unavailable or lost.
 	Holdings []Holding
 }
@@ -66,6 +69,9 @@ type Device struct {
 	KeyframeRequests []media.Instant
 	// UplinkBytes counts packets, with IP and UDP headers, up to the request to revoke the key.
 	UplinkBytes int64
+	// MeteredBytes counts, for an on_demand camera and each second until the end of capture, the packets of both
+	// directions on metered paths, with IP and UDP headers.
+	MeteredBytes []int32
 }
 
 // Hash is the XXH64 of a payload.
@@ -74,7 +80,7 @@ type Hash uint64
 // HashPayload returns the hash of payload.
 func HashPayload(payload []byte) Hash { return Hash(xxhash.Sum64(payload)) }
 
-// Frame is one captured frame and what its agent reported about it.
+// Frame is one captured frame and what its agent reported about it. That of a backlog has a negative Captured.
 type Frame struct {
 	Captured, FirstSent, Acknowledged media.Instant
 	Hash                              Hash
@@ -157,6 +163,16 @@ type Replay struct {
 	Gaps                  []ReplayedGap
 	// Error is empty unless the read failed.
 	Error string
+}
+
+// FootageRequest is one client of a footage_request event.
+type FootageRequest struct {
+	// Completed is the end of the first replay in which nothing of the range awaited its upload.
+	Requested, Completed media.Instant
+	// Bound is the least time in which the camera's links could carry the footage beside its live video.
+	Bound time.Duration
+	// Replay is the client's last replay. Its Range is the requested one.
+	Replay Replay
 }
 
 // ReplayedFrame is a frame that a replay returned.

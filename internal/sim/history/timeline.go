@@ -11,6 +11,8 @@ const (
 	StateSaved       = "saved"
 	StateUnavailable = "unavailable"
 	StateLost        = "lost"
+	StateNotUploaded = "not_uploaded"
+	StateUnknown     = "unknown"
 )
 
 // Timeline is one node's answer to a request for a camera's timeline.

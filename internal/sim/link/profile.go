@@ -142,3 +142,6 @@ func (c *conditionsCursor) seek(now media.Instant) *Conditions {
 	}
 	return &c.current
 }
+
+// IsUnmetered reports whether the agent is told that the path's data is free.
+func (p *Profile) IsUnmetered() bool { return p.spec.IsUnmetered }

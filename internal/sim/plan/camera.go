@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/encoder"
 	"example.com/fieldcam/internal/sim/scenario"
@@ -17,6 +19,8 @@ type Camera struct {
 	Tracks  encoder.Tracks
 	// RevokeTime is when the revocation of the camera's key is first requested, or media.Never.
 	RevokeTime media.Instant
+	// Backlog is the length of an earlier run, which ends at instant 0 and has sent nothing. A clone has none.
+	Backlog time.Duration
 	// Alerts are in order of time.
 	Alerts []*Alert
 	// Clones are other devices with this camera's key, each with one run and a vehicle of its own.
@@ -35,6 +39,7 @@ func (p *Plan) addCameras() {
 				p.Vehicles = append(p.Vehicles, newVehicle(group, seed, Interval{start, media.Never}, p.DrainEnd))
 			}
 			camera := p.Vehicles[len(p.Vehicles)-1].addCamera(group, seed)
+			camera.Backlog = group.Backlog.Duration()
 			camera.Index, p.Cameras = len(p.Cameras), append(p.Cameras, camera)
 		}
 	}
@@ -58,6 +63,14 @@ func (v *Vehicle) addCamera(group scenario.CameraGroup, seed scenario.Seed) *Cam
 func (c *Camera) addClone(run Interval, horizon media.Instant) {
 	seed := c.Seed.Derive("clone", len(c.Clones))
 	c.Clones = append(c.Clones, newVehicle(c.spec, seed, run, horizon).addCamera(c.spec, seed))
+}
+
+// IsOnDemand reports whether the camera has the on_demand policy until the drain.
+func (c *Camera) IsOnDemand() bool { return c.spec.Upload == scenario.UploadOnDemand }
+
+// GetNominalRate returns the bytes per second of the tracks that are recorded in full.
+func (c *Camera) GetNominalRate() float64 {
+	return scenario.BytesPerSecond(c.Encoder.Kbps + c.Tracks.AudioKbps)
 }
 
 // ListNominalFrames returns the main video frames that the camera captures before end at its nominal bitrate.

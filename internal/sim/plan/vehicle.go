@@ -119,3 +119,18 @@ func (v *Vehicle) isConnectable(now media.Instant) bool {
 	return slices.ContainsFunc(v.Runs, func(run Interval) bool { return run.Contains(now) }) &&
 		slices.ContainsFunc(v.Paths, func(path *link.Profile) bool { return !path.IsDown(now) })
 }
+
+// GetLiveRate returns the nominal bytes per second that the vehicle's cameras send live at now. An on_demand camera
+// does so only while it is watched or has an alert.
+func (p *Plan) GetLiveRate(vehicle *Vehicle, now media.Instant) (total float64) {
+	for _, camera := range vehicle.Cameras {
+		isWatched := func(viewer *Viewer) bool {
+			return slices.ContainsFunc(viewer.Feeds, func(feed Feed) bool { return p.Cameras[feed.Camera] == camera && feed.Contains(now) })
+		}
+		hasAlert := len(camera.Alerts) > 0 && camera.Alerts[0].Time <= now
+		if now < p.Measured.End && (!camera.IsOnDemand() || hasAlert || slices.ContainsFunc(p.Viewers, isWatched)) {
+			total += camera.GetNominalRate()
+		}
+	}
+	return total
+}

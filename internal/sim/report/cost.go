@@ -22,9 +22,7 @@ func (r *Report) SummarizeCost(cameraCount int) {
 			}
 		}
 	}
-	if slices.Sort(cores); len(cores) > 0 {
-		cost.MedianNodeCores = &cores[NearestRank(50, len(cores))-1]
-	}
+	cost.MedianNodeCores = FindMedian(cores)
 	if len(finalCores) > 0 {
 		cost.Imbalance = Divide(slices.Max(finalCores), finalTotal/float64(len(finalCores)))
 	}

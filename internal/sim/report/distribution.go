@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -94,3 +95,12 @@ func (d *Distribution) Summarize() *Percentiles {
 
 // NearestRank returns the position, from 1, of a percentile among count sorted values.
 func NearestRank(percent, count int) int { return (percent*count + 99) / 100 }
+
+// FindMedian returns the nearest-rank median, or nil for no value. It sorts values.
+func FindMedian(values []float64) *float64 {
+	if len(values) == 0 {
+		return nil
+	}
+	slices.Sort(values)
+	return new(values[NearestRank(50, len(values))-1])
+}

@@ -24,6 +24,7 @@ type Report struct {
 	Uplink      Uplink           `json:"uplink"`
 	Console     Console          `json:"console"`
 	Alerts      Alerts           `json:"alerts"`
+	Request     Request          `json:"request"`
 	Sites       Sites            `json:"sites"`
 	Cost        Cost             `json:"cost"`
 	Simulator   Simulator        `json:"simulator"`
@@ -103,6 +104,12 @@ type Alerts struct {
 	DelayMs *Percentiles `json:"delay_ms"`
 }
 
+// Request holds the figures of footage_request events.
+type Request struct {
+	CompleteMs *Percentiles `json:"complete_ms"`
+	BoundRatio *float64     `json:"bound_ratio"`
+}
+
 // Sites holds the cost in traffic between sites.
 type Sites struct {
 	TrafficRatio *float64 `json:"traffic_ratio"`
@@ -155,6 +162,7 @@ type Replay struct {
 // Uplink holds the cost in cellular data.
 type Uplink struct {
 	OverheadRatio *float64 `json:"overhead_ratio"`
+	IdleKbps      *float64 `json:"idle_kbps"`
 }
 
 // Cost holds the resources that the nodes used.

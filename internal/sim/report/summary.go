@@ -57,6 +57,10 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if r.Replay.Failed > 0 {
 		table.addRow("failed replays", "%d", r.Replay.Failed)
 	}
+	table.addPercentileRow("footage request to replay", r.Request.CompleteMs)
+	if r.Request.BoundRatio != nil {
+		table.addRow("  median", "%.2f times what the links allow", *r.Request.BoundRatio)
+	}
 	table.addPercentileRow("capture to durable ack", r.Recording.AckMs)
 	table.addRow("frames", "%d captured, %d acknowledged, %d replayed; drained in %.1f s",
 		r.Recording.Captured, r.Recording.Acknowledged, r.Recording.Replayed, r.Recording.DrainS)
@@ -66,6 +70,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addRow("epoch changes", "%d", r.Reconnect.EpochChanges)
 	if r.Uplink.OverheadRatio != nil {
 		table.addRow("uplink bytes", "%.3f times the recording", *r.Uplink.OverheadRatio)
+	}
+	if r.Uplink.IdleKbps != nil {
+		table.addRow("idle camera", "%.2f kbit/s on metered modems", *r.Uplink.IdleKbps)
 	}
 	if r.Cost.CamerasPerCore != nil {
 		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB", r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB)
