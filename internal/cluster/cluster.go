@@ -71,8 +71,9 @@ type Cluster struct {
 	openedRevision control.Revision
 
 	// saveMutex serializes saveState and guards savedRevision.
-	saveMutex     sync.Mutex
-	savedRevision control.Revision
+	saveMutex      sync.Mutex
+	savedRevision  control.Revision
+	unsavedChanges *control.Tracker
 	// savedKeyPair belongs to persistPeriodically while it runs.
 	savedKeyPair []byte
 }
@@ -116,6 +117,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	if c.store, err = newStore(state, node, logger); err != nil {
 		return err
 	}
+	c.unsavedChanges = c.store.mirror.NewTracker()
 	if c.copies, err = newStateCopies(c.config, c.store); err != nil {
 		return err
 	}

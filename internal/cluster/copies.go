@@ -28,6 +28,9 @@ const (
 	copyRefreshInterval = time.Minute
 )
 
+// errStateReplaced cancels a write, because the node has just followed a restore or left a fork.
+var errStateReplaced = errors.New("the control state has been replaced")
+
 // stateCopies keeps a copy of the control state, without the cluster's keys, in each data directory.
 type stateCopies struct {
 	config      Config
@@ -38,18 +41,18 @@ type stateCopies struct {
 	// refreshInterval is a time.Duration.
 	refreshInterval atomic.Int64
 
-	// mutex serializes merges and guards the encoding that the directories share.
-	mutex           sync.Mutex
-	content         []byte
-	contentRevision control.Revision
+	// mutex serializes merges.
+	mutex sync.Mutex
 }
 
 // copyDirectory has a goroutine of its own, so that a stalled disk delays no other.
 type copyDirectory struct {
-	path          string
-	disk          diskcall.Disk
-	urgent        chan struct{}
-	savedRevision atomic.Int64
+	path           string
+	disk           diskcall.Disk
+	urgent         chan struct{}
+	writer         *statedir.CopyWriter
+	unsavedChanges *control.Tracker
+	savedRevision  atomic.Int64
 	// mergedLineage is the lineage that includes the file's changes, whose state may therefore replace it.
 	mergedLineage atomic.Int64
 }
@@ -65,6 +68,7 @@ func newStateCopies(config Config, store *store) (*stateCopies, error) {
 	for _, path := range config.Node.Storage.DataDirectories {
 		copies.directories = append(copies.directories, &copyDirectory{
 			path: path, disk: diskcall.Disk{Timeout: diskcall.DefaultTimeout}, urgent: make(chan struct{}, 1),
+			writer: codec.NewWriter(path), unsavedChanges: store.mirror.NewTracker(),
 		})
 	}
 	return copies, err
@@ -147,12 +151,28 @@ func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory, is
 	if err := c.mergeIfRestored(ctx, directory); err != nil {
 		return err
 	}
-	content, revision, err := c.encodeState(isRefresh)
-	savedRevision := control.Revision(directory.savedRevision.Load())
-	if err != nil || !directory.isMergedInto(revision) || revision < savedRevision || revision == savedRevision && !isRefresh {
-		return err
+	canReplace := func(revision control.Revision) bool {
+		return directory.isMergedInto(revision) && int64(revision) >= directory.savedRevision.Load()
 	}
-	if err = c.modifyCopy(directory, func() error { return c.codec.Write(directory.path, content) }); err == nil {
+	if revision := c.store.mirror.Revision(); !canReplace(revision) || int64(revision) == directory.savedRevision.Load() && !isRefresh {
+		return nil
+	}
+	revision, err := accessDirectory(c, directory, func() (revision control.Revision, err error) {
+		err = directory.writer.Save(func(needsAll bool) (next statedir.Copy, isComplete bool, _ error) {
+			if c.store.endpoints.hasSeenLeader() {
+				next.InUseAt = media.NewTimestamp(c.store.endpoints.getLeaderSeenAt())
+			}
+			if next.Update, isComplete = directory.unsavedChanges.Take(needsAll); !canReplace(next.Revision) {
+				return next, false, errStateReplaced
+			}
+			revision, next.Entries = next.Revision, slices.DeleteFunc(next.Entries, func(entry control.Entry) bool { return !isCopied(entry.Key) })
+			return next, isComplete, nil
+		})
+		return revision, err
+	})
+	if errors.Is(err, errStateReplaced) {
+		return nil
+	} else if err == nil {
 		directory.savedRevision.Store(int64(revision))
 	}
 	return err
@@ -186,24 +206,6 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 	}
 	directory.mergedLineage.Store(int64(lineage.Number))
 	return nil
-}
-
-func (c *stateCopies) encodeState(isRefresh bool) ([]byte, control.Revision, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isRefresh || c.contentRevision != c.store.mirror.Revision() {
-		snapshot := statedir.Copy{Update: c.store.mirror.Snapshot("")}
-		if c.store.endpoints.hasSeenLeader() {
-			snapshot.InUseAt = media.NewTimestamp(c.store.endpoints.getLeaderSeenAt())
-		}
-		snapshot.Entries = slices.DeleteFunc(snapshot.Entries, func(entry control.Entry) bool { return !isCopied(entry.Key) })
-		content, err := c.codec.Encode(snapshot)
-		if err != nil {
-			return nil, 0, err
-		}
-		c.content, c.contentRevision = content, snapshot.Revision
-	}
-	return c.content, c.contentRevision, nil
 }
 
 // isCopied excludes the cluster's keys and the mark of an unconfirmed restore, which a restore writes itself.

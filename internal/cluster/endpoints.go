@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// A request also goes to the next endpoint after hedgeDelay, plus hedgeDelayPerKey for each key.
+	// A request also goes to the next endpoint after hedgeDelay, plus hedgeDelayPerKey for each key, plus the
+	// hedgeRoundTrips between sites that a commit can take: to a voter, to the leader and to a majority.
 	hedgeDelay       = 60 * time.Millisecond
 	hedgeDelayPerKey = 50 * time.Microsecond
+	hedgeRoundTrips  = 3
 	// retryDelay separates two attempts on one endpoint.
 	retryDelay = 50 * time.Millisecond
 	// failurePenalty is how long an endpoint that failed, or lost to a later one, is tried last.
@@ -33,6 +35,7 @@ type memberService interface {
 	Read(ctx context.Context, keys []string) (member.Outcome, error)
 	Execute(ctx context.Context, transaction member.Transaction) (member.Outcome, error)
 	WaitForChanges(ctx context.Context, after control.Revision) (member.Changes, error)
+	ReadDelta(ctx context.Context, after control.Revision) (control.Delta, error)
 }
 
 type remoteMember struct {
@@ -50,6 +53,10 @@ func (r remoteMember) Execute(ctx context.Context, transaction member.Transactio
 
 func (r remoteMember) WaitForChanges(ctx context.Context, after control.Revision) (member.Changes, error) {
 	return changesMethod.Call(ctx, r.client, r.address, after)
+}
+
+func (r remoteMember) ReadDelta(ctx context.Context, after control.Revision) (control.Delta, error) {
+	return deltaMethod.Call(ctx, r.client, r.address, after)
 }
 
 type endpoint struct {
@@ -75,10 +82,15 @@ type endpoints struct {
 	running      map[control.NodeID]bool
 	failedAt     map[control.NodeID]time.Time
 	leaderSeenAt time.Time
+	// leastRoundTrips holds the duration of the fastest probe of each node.
+	leastRoundTrips map[control.NodeID]time.Duration
 }
 
 func newEndpoints(self control.NodeID, nodes *control.NodeTable, client *http.Client) *endpoints {
-	return &endpoints{self: self, nodes: nodes, client: client, running: map[control.NodeID]bool{}, failedAt: map[control.NodeID]time.Time{}}
+	return &endpoints{
+		self: self, nodes: nodes, client: client, running: map[control.NodeID]bool{}, failedAt: map[control.NodeID]time.Time{},
+		leastRoundTrips: map[control.NodeID]time.Duration{},
+	}
 }
 
 func (e *endpoints) setRunning(node control.NodeID, running bool) {
@@ -97,6 +109,25 @@ func (e *endpoints) recordFailure(node control.NodeID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.failedAt[node] = time.Now()
+}
+
+func (e *endpoints) recordRoundTrip(node control.NodeID, roundTrip time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.leastRoundTrips[node] = min(cmp.Or(e.leastRoundTrips[node], control.MaxSiteRoundTrip), roundTrip)
+}
+
+// getSiteRoundTrip returns the round trip to the farthest voter of another declared domain, or 0.
+func (e *endpoints) getSiteRoundTrip() (roundTrip time.Duration) {
+	self, _ := e.nodes.Get(e.self)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, node := range e.nodes.List() {
+		if node.Voter && node.FailureDomain != self.FailureDomain {
+			roundTrip = max(roundTrip, e.leastRoundTrips[node.ID])
+		}
+	}
+	return roundTrip
 }
 
 func (e *endpoints) recordLeaderSeen() {
@@ -122,8 +153,8 @@ func (e *endpoints) hasQuorum() bool {
 	return time.Since(e.leaderSeenAt) < quorumTimeout
 }
 
-// listByPreference returns the local member first and recently failed endpoints last. The others
-// are rotated by this node's ID, which spreads the nodes over the voters.
+// listByPreference returns the local member first, then those of this node's domain, and recently failed endpoints last.
+// Equals are rotated by this node's ID, which spreads the nodes over the voters.
 func (e *endpoints) listByPreference() []endpoint {
 	// The only voter has every commit. If it is a fork, the revisions of other members belong to another history.
 	if local := e.local.Load(); local != nil && local.IsOnlyVoter() {
@@ -131,14 +162,17 @@ func (e *endpoints) listByPreference() []endpoint {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	self, _ := e.nodes.Get(e.self)
 	var list []endpoint
-	for _, node := range e.nodes.List() {
-		if node.ID != e.self && (node.Voter || e.running[node.ID]) {
+	for _, isSameDomain := range []bool{true, false} {
+		members := control.FilterNodes(e.nodes.List(), func(node control.NodeInfo) bool {
+			return node.ID != e.self && (node.Voter || e.running[node.ID]) && isSameDomain == (node.FailureDomain == self.FailureDomain)
+		})
+		for index := range members {
+			node := members[(index+int(e.self))%len(members)]
 			list = append(list, endpoint{node.ID, remoteMember{e.client, node.ControlAddress}})
 		}
 	}
-	rotation := int(e.self) % max(1, len(list))
-	list = slices.Concat(list[rotation:], list[:rotation])
 	if local := e.local.Load(); local != nil {
 		list = slices.Insert(list, 0, endpoint{e.self, local})
 	} else if e.selfAddress != "" {
@@ -162,7 +196,7 @@ type attemptResult struct {
 // endpoint whenever the ones in use fail or are slow, so a paused or cut-off voter costs one hedge
 // delay.
 func (e *endpoints) callAny(ctx context.Context, keyCount int, call memberCall) (member.Outcome, error) {
-	delay := hedgeDelay + time.Duration(keyCount)*hedgeDelayPerKey
+	delay := hedgeDelay + hedgeRoundTrips*e.getSiteRoundTrip() + time.Duration(keyCount)*hedgeDelayPerKey
 	var group sync.WaitGroup
 	defer group.Wait()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout+10*delay)

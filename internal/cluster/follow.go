@@ -54,15 +54,7 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 		if _, busy := followed.LoadOrStore(candidate.node, true); busy {
 			continue
 		}
-		revision, period := s.mirror.Revision(), s.endpoints.quorumPeriod.Load()
-		after := revision
-		if !s.isVerified() {
-			after = 0 // This requests a snapshot.
-		}
-		changes, err := candidate.service.WaitForChanges(ctx, after)
-		// A member of another lineage sends a snapshot, which only supervisor.followRestore may accept.
-		isValid := err == nil && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == member.GetLineage(revision))
-		succeeded := isValid && (changes.Snapshot == nil || s.verifySnapshot(*changes.Snapshot, period)) && s.applyChanges(changes)
+		succeeded := s.pollMember(ctx, candidate.service)
 		if !succeeded {
 			s.endpoints.recordFailure(candidate.node)
 		}
@@ -70,6 +62,38 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 		return succeeded
 	}
 	return false
+}
+
+// pollMember applies the member's next changes. It catches up instead if the mirror is unverified or too far behind.
+func (s *store) pollMember(ctx context.Context, service memberService) bool {
+	if s.isVerified() {
+		changes, err := service.WaitForChanges(ctx, s.mirror.Revision())
+		if err != nil || !changes.IsTooFarBehind {
+			return err == nil && s.applyUpdates(changes.Updates)
+		}
+	}
+	if !s.catchUpMutex.TryLock() { // A catch-up has one source.
+		return wait.Sleep(ctx, minRoundInterval) == nil
+	}
+	defer s.catchUpMutex.Unlock()
+	period := s.endpoints.quorumPeriod.Load()
+	snapshot, err := s.fetchSnapshot(ctx, service.ReadDelta)
+	// Only supervisor.followRestore may accept a snapshot of another lineage.
+	return err == nil && member.GetLineage(snapshot.Revision) == s.getLineage() && s.verifySnapshot(snapshot, period) && s.applySnapshot(snapshot)
+}
+
+// fetchSnapshot transfers only the entries that the mirror lacks, unless the source's history differs from the mirror's.
+func (s *store) fetchSnapshot(ctx context.Context, readDelta func(context.Context, control.Revision) (control.Delta, error)) (control.Update, error) {
+	known := s.mirror.Collect("")
+	delta, err := readDelta(ctx, known.Revision)
+	if err != nil {
+		return control.Update{}, err
+	}
+	if snapshot, isComplete := delta.Expand(known.Entries); isComplete {
+		return snapshot, nil
+	}
+	delta, err = readDelta(ctx, 0)
+	return delta.Update, err
 }
 
 // isVerified reports whether etcd is known to continue the mirror's history. Its voters may have been rolled back while this
@@ -91,21 +115,31 @@ func (s *store) verifySnapshot(snapshot control.Update, period int64) bool {
 	return false
 }
 
-// applyChanges applies what the mirror lacks, and returns false if it refuses the changes. The mirror's revision never
-// falls.
-func (s *store) applyChanges(changes member.Changes) bool {
+// applySnapshot applies what the mirror lacks, and returns false if it refuses snapshot. The mirror's revision never falls.
+func (s *store) applySnapshot(snapshot control.Update) bool {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	if s.isAheadOfEtcd() && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == member.GetLineage(s.mirror.Revision())) {
+	isSameLineage := member.GetLineage(snapshot.Revision) == s.getLineage()
+	if s.isAheadOfEtcd() && isSameLineage {
 		return false
 	}
-	if changes.Snapshot != nil && changes.Snapshot.Revision > s.mirror.Revision() {
-		if member.GetLineage(changes.Snapshot.Revision) == s.getLineage() && !isPrefixOf(s.mirror, *changes.Snapshot) {
+	if snapshot.Revision > s.mirror.Revision() {
+		if isSameLineage && !isPrefixOf(s.mirror, snapshot) {
 			return false
 		}
-		s.mirror.Replace(*changes.Snapshot)
+		s.mirror.Replace(snapshot)
 	}
-	for _, update := range changes.Updates {
+	return true
+}
+
+// applyUpdates is applySnapshot for consecutive updates.
+func (s *store) applyUpdates(updates []control.Update) bool {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if s.isAheadOfEtcd() {
+		return false
+	}
+	for _, update := range updates {
 		if update.Revision > s.mirror.Revision() {
 			s.mirror.Apply(update)
 		}
@@ -116,7 +150,9 @@ func (s *store) applyChanges(changes member.Changes) bool {
 // copyFrom catches up with another node's copy of the control state. It needs no quorum.
 func (c *Cluster) copyFrom(ctx context.Context, address string) error {
 	s := c.store
-	snapshot, err := fetchCopy(ctx, s.endpoints.client, address)
+	snapshot, err := s.fetchSnapshot(ctx, func(ctx context.Context, after control.Revision) (control.Delta, error) {
+		return fetchDelta(ctx, s.endpoints.client, address, after)
+	})
 	if err != nil {
 		return err
 	}
@@ -131,16 +167,22 @@ func (c *Cluster) copyFrom(ctx context.Context, address string) error {
 	if member.GetLineage(snapshot.Revision) != s.getLineage() {
 		restored := loadMirror(snapshot)
 		isShortened := func(entry control.Entry) bool { return c.config.ShortensRetention(entry, restored.Lookup(entry.Key)) }
-		if slices.ContainsFunc(s.mirror.Snapshot("").Entries, isShortened) {
+		if slices.ContainsFunc(s.mirror.Collect("").Entries, isShortened) {
 			s.isPausePending.Store(true)
 		}
 	}
-	s.applyChanges(member.Changes{Snapshot: &snapshot})
+	s.applySnapshot(snapshot)
 	return nil
 }
 
+// fetchCopy returns the whole control state of the node at address.
 func fetchCopy(ctx context.Context, client *http.Client, address string) (control.Update, error) {
+	delta, err := fetchDelta(ctx, client, address, 0)
+	return delta.Update, err
+}
+
+func fetchDelta(ctx context.Context, client *http.Client, address string, after control.Revision) (control.Delta, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return copyMethod.Call(ctx, client, address, struct{}{})
+	return copyMethod.Call(ctx, client, address, after)
 }

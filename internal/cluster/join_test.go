@@ -60,7 +60,7 @@ func TestControlPortNeedsANodeCertificate(t *testing.T) {
 	n := startTestCluster(t, 1).nodes[0]
 	anonymous := rpc.NewClient(&tls.Config{RootCAs: n.store.credentials.Authority().Pool(), ServerName: pki.PeerServerName}, nil)
 	defer anonymous.CloseIdleConnections()
-	for _, path := range []string{statusMethod.Path, copyMethod.Path, readMethod.Path, executeMethod.Path, changesMethod.Path, "/members", "/raft"} {
+	for _, path := range []string{statusMethod.Path, copyMethod.Path, readMethod.Path, executeMethod.Path, changesMethod.Path, deltaMethod.Path, "/members", "/raft"} {
 		_, err := rpc.Method[struct{}, struct{}]{Path: path}.Call(t.Context(), anonymous, n.config.Cluster.Advertise, struct{}{})
 		var refusal *rpc.Refusal
 		require.ErrorAs(t, err, &refusal, path)
@@ -85,7 +85,7 @@ func TestRemovedNodeHandsOverItsVoteAndErasesItsSecrets(t *testing.T) {
 	for _, n := range others {
 		require.NoError(t, n.Store().Sync(t.Context()))
 		assert.True(t, n.Self().Voter)
-		_, err := copyMethod.Call(t.Context(), removedClient, n.config.Cluster.Advertise, struct{}{})
+		_, err := copyMethod.Call(t.Context(), removedClient, n.config.Cluster.Advertise, 0)
 		require.ErrorContains(t, err, "has been removed")
 	}
 	state, err := statedir.ReadState(removed.config.ControlDirectory())

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,8 +151,9 @@ func TestStartWaitsForAQuorumToMergeACopyFromBeforeARestore(t *testing.T) {
 	require.NoError(t, err)
 	copies, err := newStateCopies(Config{Node: n.config, Logger: n.logger}, isolated)
 	require.NoError(t, err)
-	content, err := copies.codec.Encode(statedir.Copy{Update: control.Update{Revision: 1}})
-	require.NoError(t, errors.Join(err, copies.codec.Write(n.config.Storage.DataDirectories[0], content)))
+	require.NoError(t, copies.codec.NewWriter(n.config.Storage.DataDirectories[0]).Save(func(bool) (statedir.Copy, bool, error) {
+		return statedir.Copy{Update: control.Update{Revision: 1}}, true, nil
+	}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()

@@ -58,13 +58,13 @@ func (c *Cluster) saveState() error {
 	if c.store.mirror.Revision() == c.savedRevision {
 		return nil
 	}
-	state := c.store.exportState()
+	state := c.store.describeState()
 	state.JoinRevision = control.Revision(c.store.joinRevision.Load())
-	if err := c.directory.WriteState(state); err != nil {
-		return err
+	revision, err := c.directory.SaveState(state, c.unsavedChanges)
+	if err == nil {
+		c.savedRevision = revision
 	}
-	c.savedRevision = state.Snapshot.Revision
-	return nil
+	return err
 }
 
 // adoptJoinRevision raises the node's join revision to revision, and makes the next saveState write it.
@@ -75,9 +75,15 @@ func (c *Cluster) adoptJoinRevision(revision control.Revision) {
 	c.savedRevision = 0
 }
 
-// exportState dates the state at the last sign of a quorum. A later date would make a restore during the outage look like a drill.
+// describeState dates the state at the last sign of a quorum. A later date would make a restore during the outage look like a drill.
+func (s *store) describeState() statedir.State {
+	return statedir.State{Node: s.endpoints.self, SavedAt: cmp.Or(s.endpoints.getLeaderSeenAt(), s.loadedAt)}
+}
+
 func (s *store) exportState() statedir.State {
-	return statedir.State{Node: s.endpoints.self, SavedAt: cmp.Or(s.endpoints.getLeaderSeenAt(), s.loadedAt), Snapshot: s.mirror.Snapshot("")}
+	state := s.describeState()
+	state.Snapshot = s.mirror.Snapshot("")
+	return state
 }
 
 // renewCertificates renews the certificates when they are due, and keeps etcd's files equal to them.

@@ -22,6 +22,7 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
+// probeTimeout includes the three round trips of a new connection, also at control.MaxSiteRoundTrip.
 const probeTimeout = 500 * time.Millisecond
 
 // prober exchanges statuses with other nodes.
@@ -191,7 +192,13 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 	if !p.local.disk.isStalled() {
 		request.Sender = p.getOwnStatus()
 	}
+	startedAt := time.Now()
 	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, request)
+	if err == nil {
+		p.store.endpoints.recordRoundTrip(target.ID, time.Since(startedAt))
+	} else {
+		p.store.endpoints.recordFailure(target.ID)
+	}
 	p.mutex.Lock()
 	p.closedPorts[target.ID] = errors.Is(err, syscall.ECONNREFUSED)
 	p.mutex.Unlock()

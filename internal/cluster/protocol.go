@@ -18,11 +18,12 @@ const (
 var (
 	joinMethod   = rpc.Method[joinRequest, statedir.State]{Path: "/v1/join", MaxRequestBytes: maxSmallRequestBytes}
 	statusMethod = rpc.Method[statusRequest, voters.Status]{Path: "/v1/status", MaxRequestBytes: maxSmallRequestBytes}
-	// copyMethod returns the node's copy of the control state. It needs no etcd member.
-	copyMethod    = rpc.Method[struct{}, control.Update]{Path: "/v1/copy", MaxRequestBytes: maxSmallRequestBytes}
+	// copyMethod returns the node's copy of the control state, abridged for the given revision. It needs no etcd member.
+	copyMethod    = rpc.Method[control.Revision, control.Delta]{Path: "/v1/copy", MaxRequestBytes: maxSmallRequestBytes}
 	readMethod    = rpc.Method[[]string, member.Outcome]{Path: "/v1/read", MaxRequestBytes: maxLargeRequestBytes}
 	executeMethod = rpc.Method[member.Transaction, member.Outcome]{Path: "/v1/execute", MaxRequestBytes: maxLargeRequestBytes}
 	changesMethod = rpc.Method[control.Revision, member.Changes]{Path: "/v1/changes", MaxRequestBytes: maxSmallRequestBytes}
+	deltaMethod   = rpc.Method[control.Revision, control.Delta]{Path: "/v1/delta", MaxRequestBytes: maxSmallRequestBytes}
 	logMethod     = rpc.Method[struct{}, voters.Log]{Path: "/v1/log", MaxRequestBytes: maxSmallRequestBytes}
 	// campaignMethod makes the node's member a candidate, if it still follows the leader with the given ID.
 	campaignMethod = rpc.Method[uint64, struct{}]{Path: "/v1/campaign", MaxRequestBytes: maxSmallRequestBytes}

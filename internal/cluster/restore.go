@@ -194,7 +194,13 @@ func appendNewAddresses(nodes []control.NodeInfo, snapshot control.Update) []con
 }
 
 func listNodes(snapshot control.Update) []control.NodeInfo {
-	return control.NewNodeTable(&store{mirror: loadMirror(snapshot)}, nil, nil).List()
+	rows := control.Update{Revision: snapshot.Revision}
+	for _, entry := range snapshot.Entries {
+		if strings.HasPrefix(entry.Key, control.NodeSchema.Prefix) {
+			rows.Entries = append(rows.Entries, entry)
+		}
+	}
+	return control.NewNodeTable(&store{mirror: loadMirror(rows)}, nil, nil).List()
 }
 
 // adoptNodes sets the bootstrapper's cluster record and row, and returns the rows of the other nodes.

@@ -54,10 +54,13 @@ func (c *Cluster) newServer() *http.Server {
 	public, nodesOnly := http.NewServeMux(), http.NewServeMux()
 	joinMethod.Handle(public, c.serveJoin)
 	statusMethod.Handle(nodesOnly, c.supervisor.prober.serveStatus)
-	copyMethod.Handle(nodesOnly, func(context.Context, struct{}) (control.Update, error) { return c.store.mirror.Snapshot(""), nil })
+	copyMethod.Handle(nodesOnly, func(_ context.Context, after control.Revision) (control.Delta, error) {
+		return control.NewDelta(c.store.mirror.Collect(""), after), nil
+	})
 	readMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Read))
 	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
 	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))
+	deltaMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.ReadDelta))
 	logMethod.Handle(nodesOnly, c.serveLog)
 	campaignMethod.Handle(nodesOnly, c.serveCampaign)
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)

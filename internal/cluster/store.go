@@ -34,6 +34,8 @@ type store struct {
 	endpoints   *endpoints
 	// applyMutex makes comparing an update with the mirror's revision and applying it atomic.
 	applyMutex sync.Mutex
+	// catchUpMutex is held while the mirror is compared with a snapshot of etcd.
+	catchUpMutex sync.Mutex
 	// aheadRevision is the mirror's revision when it was found to be ahead of etcd, or 0.
 	aheadRevision atomic.Int64
 	// verifiedPeriod is the last endpoints.quorumPeriod in which the mirror was compared with a snapshot of etcd.

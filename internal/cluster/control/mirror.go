@@ -12,11 +12,14 @@ import (
 // Store.Watch from it.
 type Mirror struct {
 	// mutex is held while watchers run, which serializes them.
-	mutex    sync.Mutex
-	entries  map[string]Entry
-	revision Revision
-	watchers []*watcher
-	advanced chan struct{} // closed and replaced when revision changes
+	mutex sync.Mutex
+	// partitions holds the entries by getPartitionName, so that a prefix with few entries costs little.
+	partitions map[string]map[string]Entry
+	entryCount int
+	trackers   []*Tracker
+	revision   Revision
+	watchers   []*watcher
+	advanced   chan struct{} // closed and replaced when revision changes
 }
 
 type watcher struct {
@@ -26,14 +29,14 @@ type watcher struct {
 
 // NewMirror returns an empty Mirror at revision 0.
 func NewMirror() *Mirror {
-	return &Mirror{entries: map[string]Entry{}, advanced: make(chan struct{})}
+	return &Mirror{partitions: map[string]map[string]Entry{}, advanced: make(chan struct{})}
 }
 
 // Watch implements Store.Watch.
 func (m *Mirror) Watch(prefix string, receive func(Update)) (stop func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	receive(m.snapshotLocked(prefix))
+	receive(sortEntries(m.collectLocked(prefix)))
 	added := &watcher{prefix: prefix, receive: receive}
 	m.watchers = append(m.watchers, added)
 	return func() {
@@ -44,28 +47,50 @@ func (m *Mirror) Watch(prefix string, receive func(Update)) (stop func()) {
 }
 
 // Snapshot returns every entry under prefix, sorted by key.
-func (m *Mirror) Snapshot(prefix string) Update {
+func (m *Mirror) Snapshot(prefix string) Update { return sortEntries(m.Collect(prefix)) }
+
+// Collect is Snapshot in no order.
+func (m *Mirror) Collect(prefix string) Update {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.snapshotLocked(prefix)
+	return m.collectLocked(prefix)
 }
 
-func (m *Mirror) snapshotLocked(prefix string) Update {
+// getPartitionName returns key up to and including its first slash. That of a key with no slash is empty.
+func getPartitionName(key string) string { return key[:strings.IndexByte(key, '/')+1] }
+
+func (m *Mirror) collectLocked(prefix string) Update {
 	snapshot := Update{Revision: m.revision}
-	for key, entry := range m.entries {
-		if strings.HasPrefix(key, prefix) {
-			snapshot.Entries = append(snapshot.Entries, entry)
+	if prefix == "" {
+		snapshot.Entries = slices.Grow(snapshot.Entries, m.entryCount)
+	}
+	for name, partition := range m.partitions {
+		if name != getPartitionName(prefix) && !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		for key, entry := range partition {
+			if strings.HasPrefix(key, prefix) {
+				snapshot.Entries = append(snapshot.Entries, entry)
+			}
 		}
 	}
-	slices.SortFunc(snapshot.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 	return snapshot
+}
+
+func sortEntries(update Update) Update {
+	slices.SortFunc(update.Entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
+	return update
 }
 
 // Lookup returns the last known state of key.
 func (m *Mirror) Lookup(key string) Entry {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	entry := m.entries[key]
+	return m.lookUpLocked(key)
+}
+
+func (m *Mirror) lookUpLocked(key string) Entry {
+	entry := m.partitions[getPartitionName(key)][key]
 	entry.Key = key
 	return entry
 }
@@ -89,28 +114,52 @@ func (m *Mirror) Replace(snapshot Update) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	difference := Update{Revision: snapshot.Revision}
-	present := make(map[string]struct{}, len(snapshot.Entries))
+	keptCount := 0
 	for _, entry := range snapshot.Entries {
-		present[entry.Key] = struct{}{}
-		if known := m.entries[entry.Key]; known.Revision != entry.Revision || !bytes.Equal(known.Value, entry.Value) {
+		known := m.lookUpLocked(entry.Key)
+		if known.Exists() {
+			keptCount++
+		}
+		if known.Revision != entry.Revision || !bytes.Equal(known.Value, entry.Value) {
 			difference.Entries = append(difference.Entries, entry)
 		}
 	}
-	for key := range m.entries {
-		if _, ok := present[key]; !ok {
-			difference.Entries = append(difference.Entries, Entry{Key: key})
+	if keptCount < m.entryCount {
+		present := make(map[string]struct{}, len(snapshot.Entries))
+		for _, entry := range snapshot.Entries {
+			present[entry.Key] = struct{}{}
+		}
+		for _, known := range m.collectLocked("").Entries {
+			if _, ok := present[known.Key]; !ok {
+				difference.Entries = append(difference.Entries, Entry{Key: known.Key})
+			}
 		}
 	}
 	m.applyLocked(difference)
 }
 
+func (m *Mirror) storeLocked(entry Entry) {
+	name := getPartitionName(entry.Key)
+	partition := m.partitions[name]
+	if partition == nil {
+		partition = map[string]Entry{}
+		m.partitions[name] = partition
+	}
+	m.entryCount -= len(partition)
+	if entry.Exists() {
+		partition[entry.Key] = entry
+	} else {
+		delete(partition, entry.Key)
+	}
+	m.entryCount += len(partition)
+}
+
 func (m *Mirror) applyLocked(update Update) {
 	for _, entry := range update.Entries {
-		if entry.Exists() {
-			m.entries[entry.Key] = entry
-		} else {
-			delete(m.entries, entry.Key)
-		}
+		m.storeLocked(entry)
+	}
+	for _, tracker := range m.trackers {
+		tracker.addEntriesLocked(update.Entries)
 	}
 	for _, w := range m.watchers {
 		var matching []Entry

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	MaxSubclusterSize = 12
 	// MinSubclusterSize leaves a target for repair after the loss of one node.
 	MinSubclusterSize = 3
+	// MaxSiteRoundTrip is the longest round trip between two domains that the timeouts follow.
+	MaxSiteRoundTrip = 100 * time.Millisecond
 )
 
 // ErrOtherSubcluster reports that a node was moved to another subcluster before it could be bound.

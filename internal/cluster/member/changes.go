@@ -3,14 +3,11 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
@@ -18,8 +15,13 @@ import (
 const (
 	// ChangesTimeout is the longest time for which WaitForChanges waits.
 	ChangesTimeout = time.Second
-	// A node that is further behind than the change log reaches gets a snapshot.
-	maxChangeLogBytes = 4 << 20
+	// The change log keeps minChangeLogBytes, and the updates of changeLogDuration up to maxChangeLogBytes. That holds
+	// the takeovers of a site, or an import of 100,000 cameras. A node that is further behind calls ReadDelta.
+	minChangeLogBytes = 4 << 20
+	maxChangeLogBytes = 64 << 20
+	changeLogDuration = time.Minute
+	// maxChangesBytes limits one answer, except for its last update, so that a slow reader keeps its progress.
+	maxChangesBytes = 2 << 20
 	// entryOverheadBytes approximates the memory of an entry or an update beside its content.
 	entryOverheadBytes = 64
 )
@@ -28,10 +30,10 @@ var errNoLeader = errors.New("the etcd member has no leader")
 
 // Changes brings a copy of the control state up to date. It is empty if nothing has changed.
 type Changes struct {
-	// Updates holds one update for each revision after the requested one.
+	// Updates holds one update for each of the next revisions after the requested one.
 	Updates []control.Update
-	// Snapshot holds the whole state instead, if those updates are no longer kept.
-	Snapshot *control.Update
+	// IsTooFarBehind is set instead if those updates are no longer kept.
+	IsTooFarBehind bool
 }
 
 // WaitForChanges returns as soon as there are changes after the given revision, or after
@@ -41,8 +43,7 @@ func (m *Member) WaitForChanges(ctx context.Context, after control.Revision) (Ch
 	for {
 		updates, complete, appended := m.changes.listUpdates(after)
 		if !complete {
-			snapshot, err := m.ReadSnapshot(ctx)
-			return Changes{Snapshot: &snapshot}, err
+			return Changes{IsTooFarBehind: true}, nil
 		}
 		if len(updates) > 0 {
 			return Changes{Updates: updates}, nil
@@ -60,21 +61,6 @@ func (m *Member) WaitForChanges(ctx context.Context, after control.Revision) (Ch
 			return Changes{}, ctx.Err()
 		}
 	}
-}
-
-// ReadSnapshot returns the whole control state, as far as this member has applied it.
-func (m *Member) ReadSnapshot(ctx context.Context) (control.Update, error) {
-	result, err := runAttached(ctx, m, func(ctx context.Context) (*mvcc.RangeResult, error) {
-		return m.server.KV().Range(ctx, []byte{spaceState}, []byte{spaceState + 1}, mvcc.RangeOptions{})
-	})
-	if err != nil {
-		return control.Update{}, fmt.Errorf("read a snapshot of the control state: %w", err)
-	}
-	snapshot := control.Update{Revision: m.lineage.toRevision(result.Rev), Entries: make([]control.Entry, len(result.KVs))}
-	for index, pair := range result.KVs {
-		snapshot.Entries[index] = m.convertKeyValue(pair)
-	}
-	return snapshot, nil
 }
 
 // recordChanges feeds the change log from one etcd watcher until the member stops. A watcher for
@@ -121,11 +107,17 @@ func (m *Member) convertEvents(events []*mvccpb.Event) []control.Update {
 	return updates
 }
 
+type loggedUpdate struct {
+	control.Update
+	byteCount  int
+	appendedAt time.Time
+}
+
 // changeLog holds the most recent updates.
 type changeLog struct {
 	mutex     sync.Mutex
 	start     control.Revision // updates holds every revision after this one
-	updates   []control.Update
+	updates   []loggedUpdate
 	byteCount int
 	appended  chan struct{} // closed and replaced on each change
 }
@@ -149,26 +141,43 @@ func (l *changeLog) notifyLocked() {
 func (l *changeLog) appendUpdates(updates []control.Update) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// Evicting first keeps the newest updates, however large, for the requests that wait for them.
-	for l.byteCount > maxChangeLogBytes {
-		l.start = l.updates[0].Revision
-		l.byteCount -= measureUpdate(l.updates[0])
-		l.updates[0] = control.Update{}
-		l.updates = l.updates[1:]
-	}
+	l.evictLocked()
 	for _, update := range updates {
-		l.byteCount += measureUpdate(update)
+		logged := loggedUpdate{update, measureUpdate(update), time.Now()}
+		l.updates, l.byteCount = append(l.updates, logged), l.byteCount+logged.byteCount
 	}
-	l.updates = append(l.updates, updates...)
 	l.notifyLocked()
 }
 
-// listUpdates returns the updates after a revision, and whether the log reaches back that far.
+// evictLocked keeps the newest update, however large, for the requests that wait for it.
+func (l *changeLog) evictLocked() {
+	for len(l.updates) > 1 && l.byteCount > minChangeLogBytes {
+		oldest := l.updates[0]
+		if l.byteCount <= maxChangeLogBytes && time.Since(oldest.appendedAt) < changeLogDuration {
+			return
+		}
+		l.start, l.byteCount = oldest.Revision, l.byteCount-oldest.byteCount
+		l.updates[0] = loggedUpdate{}
+		l.updates = l.updates[1:]
+	}
+}
+
+func (l *changeLog) reachesBackTo(revision control.Revision) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return revision >= l.start
+}
+
+// listUpdates returns the next updates after a revision, and whether the log reaches back that far.
 func (l *changeLog) listUpdates(after control.Revision) (updates []control.Update, complete bool, appended <-chan struct{}) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	first := sort.Search(len(l.updates), func(index int) bool { return l.updates[index].Revision > after })
-	return slices.Clone(l.updates[first:]), after >= l.start, l.appended
+	l.evictLocked()
+	index := sort.Search(len(l.updates), func(index int) bool { return l.updates[index].Revision > after })
+	for byteCount := 0; index < len(l.updates) && byteCount < maxChangesBytes; index++ {
+		updates, byteCount = append(updates, l.updates[index].Update), byteCount+l.updates[index].byteCount
+	}
+	return updates, after >= l.start, l.appended
 }
 
 func measureUpdate(update control.Update) int {

@@ -85,10 +85,11 @@ type Config struct {
 
 // Member is a running etcd member.
 type Member struct {
-	server  *etcdserver.EtcdServer
-	handler http.Handler
-	lineage Lineage
-	changes *changeLog
+	server    *etcdserver.EtcdServer
+	handler   http.Handler
+	lineage   Lineage
+	changes   *changeLog
+	snapshots snapshotCache
 	// joinIndex is Config.JoinIndex.
 	joinIndex uint64
 	// resumeMarker is Config.ResumeMarker.
@@ -124,6 +125,7 @@ func startServer(failure context.Context, c Config, serverConfig config.ServerCo
 	m := &Member{
 		server: server, handler: etcdhttp.NewPeerHandler(serverConfig.Logger, server), lineage: c.Lineage,
 		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex, failure: failure, resumeMarker: c.ResumeMarker,
+		snapshots: snapshotCache{semaphore: make(chan struct{}, 1)},
 	}
 	context.AfterFunc(failure, m.Stop)
 	server.GoAttach(m.recordChanges)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -15,8 +16,6 @@ const (
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
 	reconnectAfterTicks = 40
-	// MaxBaseRoundTrip is the longest round trip between two sites that the timeouts follow.
-	MaxBaseRoundTrip = 100 * time.Millisecond
 )
 
 // Detector is the failure detector for one peer. It is a state machine, which the deterministic simulation runs too.
@@ -58,7 +57,9 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 	return hasChanged
 }
 
-func (d *Detector) getBaseRoundTrip() time.Duration { return min(d.leastRoundTrip, MaxBaseRoundTrip) }
+func (d *Detector) getBaseRoundTrip() time.Duration {
+	return min(d.leastRoundTrip, control.MaxSiteRoundTrip)
+}
 
 // getSuspectTicks adds the round trip that TCP needs to resend a lost heartbeat. Heartbeats are pipelined, so
 // distance alone causes no silence.

@@ -40,8 +40,8 @@ func LoadBackup(path string, identities ...age.Identity) (State, error) {
 			return State{}, fmt.Errorf("decrypt %q: %w", path, err)
 		}
 	}
-	var state State
-	if err := decodeFile(data, &state); err != nil {
+	state, err := decodeState(data)
+	if err != nil {
 		return State{}, fmt.Errorf("read %q: %w", path, err)
 	}
 	return state, nil

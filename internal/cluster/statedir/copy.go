@@ -1,6 +1,7 @@
 package statedir
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -44,18 +45,24 @@ func NewCopyCodec(secret []byte) (CopyCodec, error) {
 	return CopyCodec{aead: aead, fileName: fmt.Sprintf("control-copy-%x", material[keySize:])}, err
 }
 
-// Encode returns the content for Write.
-func (c CopyCodec) Encode(snapshot Copy) ([]byte, error) {
-	data, err := encodeFile(snapshot)
-	return c.aead.Seal(nil, nil, data, nil), err
+// CopyWriter keeps the copy in one data directory current. It is safe for concurrent use.
+type CopyWriter struct{ journal journalWriter }
+
+// NewWriter returns the writer for dataDirectory. Its first write replaces the copy.
+func (c CopyCodec) NewWriter(dataDirectory string) *CopyWriter {
+	return &CopyWriter{journalWriter{path: filepath.Join(dataDirectory, c.fileName), aead: c.aead}}
 }
 
-// Write replaces the copy in dataDirectory.
-func (c CopyCodec) Write(dataDirectory string, content []byte) error {
-	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+// Save writes the result of load, which returns the changes since its last call, or else all entries and true. It must
+// return all entries if needsAll is set. An error of load leaves the file unchanged.
+func (w *CopyWriter) Save(load func(needsAll bool) (Copy, bool, error)) error {
+	if err := os.MkdirAll(filepath.Dir(w.journal.path), 0o700); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(dataDirectory, c.fileName), content)
+	return w.journal.save(func(needsAll bool) (journalRecord, bool, error) {
+		loaded, isComplete, err := load(needsAll)
+		return journalRecord{State: State{Snapshot: loaded.Update}, InUseAt: loaded.InUseAt}, isComplete, err
+	})
 }
 
 // Read returns the copy in dataDirectory.
@@ -64,6 +71,11 @@ func (c CopyCodec) Read(dataDirectory string) (snapshot Copy, err error) {
 	if err != nil {
 		return snapshot, err
 	}
+	if records, isJournal := bytes.CutPrefix(content, []byte(journalHeader)); isJournal {
+		record, err := decodeJournal(records, c.aead)
+		return Copy{record.State.Snapshot, record.InUseAt}, err
+	}
+	// Earlier releases wrote one encrypted snapshot.
 	data, err := c.aead.Open(nil, nil, content, nil)
 	if err != nil {
 		return snapshot, ErrDamaged

@@ -1,6 +1,6 @@
 // Package statedir owns a node's control directory:
 //
-//	state          the node's ID and its last known control state; a backup has the same format
+//	state          the node's ID and its last known control state, as a journal of changes
 //	membership     the node's etcd member, and the last commit that it knew when it discarded one
 //	node.pem       the node's certificate and key, which etcd reads from a file
 //	authority.pem  the certificate of the cluster's authority
@@ -57,12 +57,13 @@ type Membership struct {
 }
 
 // ReadState reads the state in the control directory at path, which may be in use.
-func ReadState(path string) (State, error) { return readValue[State](filepath.Join(path, stateName)) }
+func ReadState(path string) (State, error) { return LoadBackup(filepath.Join(path, stateName)) }
 
 // Directory is a control directory that this process has locked.
 type Directory struct {
-	path string
-	lock *os.File
+	path  string
+	lock  *os.File
+	state journalWriter
 }
 
 // Open creates the directory if necessary and locks it until Close.
@@ -86,7 +87,7 @@ func Open(path string) (*Directory, error) {
 	for _, name := range names {
 		os.Remove(filepath.Join(path, name))
 	}
-	return &Directory{path: path, lock: lock}, nil
+	return &Directory{path: path, lock: lock, state: journalWriter{path: filepath.Join(path, stateName)}}, nil
 }
 
 // Close releases the lock. When root has written the directory, Close first gives it to the owner
@@ -124,6 +125,15 @@ func (d *Directory) AuthorityPath() string { return filepath.Join(d.path, "autho
 // WriteState replaces the state.
 func (d *Directory) WriteState(state State) error {
 	return writeValue(filepath.Join(d.path, stateName), state)
+}
+
+// SaveState writes state with the entries of tracker, which must be the same in each call, and returns their revision.
+func (d *Directory) SaveState(state State, tracker *control.Tracker) (control.Revision, error) {
+	err := d.state.save(func(needsAll bool) (_ journalRecord, isComplete bool, _ error) {
+		state.Snapshot, isComplete = tracker.Take(needsAll)
+		return journalRecord{State: state}, isComplete, nil
+	})
+	return state.Snapshot.Revision, err
 }
 
 // ReadMembership returns the membership record. A missing or damaged one is empty: the node then

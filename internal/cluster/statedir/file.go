@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -15,7 +16,7 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 )
 
-// Every file has this layout, with big-endian integers:
+// Every file but a journal has this layout, with big-endian integers:
 //
 //	+--------------+-------------+---------------------+-------------+
 //	| "FIELDCAM" 8 | version   2 | CRC-32C of body   4 | body (CBOR) |
@@ -77,12 +78,19 @@ func writeValue(path string, value any) error {
 
 // replaceFile replaces a file atomically and durably. Only its owner can read it.
 func replaceFile(path string, data []byte) error {
+	return replaceFileWith(path, func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+func replaceFileWith(path string, write func(io.Writer) error) error {
 	// renameio.WriteFile would keep the permissions of an existing file.
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}
-	if _, err := file.Write(data); err != nil {
+	if err := write(file); err != nil {
 		return errors.Join(err, file.Cleanup())
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
