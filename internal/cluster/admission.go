@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 )
@@ -19,6 +20,9 @@ const maxNodeCount = 256
 
 // serveJoin admits a node that presents the join secret, and gives it the control state.
 func (c *Cluster) serveJoin(ctx context.Context, request joinRequest) (statedir.State, error) {
+	if request.Protocol != pki.ProtocolServerName {
+		return statedir.State{}, rpc.Refuse(http.StatusUpgradeRequired, "%v", pki.ErrOtherRelease)
+	}
 	for {
 		id, err := c.admitNode(ctx, request)
 		if errors.Is(err, control.ErrConflict) {
@@ -51,6 +55,22 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 	row, err := c.findReplacedNode(ctx, request.Node)
 	if err != nil {
 		return 0, err
+	}
+	return c.commitAdmission(ctx, request, record, row)
+}
+
+// commitAdmission writes the row of the joining node in place of row, which need not exist.
+func (c *Cluster) commitAdmission(
+	ctx context.Context, request joinRequest, record control.Row[clusterRecord], row control.Row[control.NodeInfo],
+) (control.NodeID, error) {
+	// Concurrent admissions would conflict in etcd. Here one that has waited costs no commit.
+	c.admissionMutex.Lock()
+	defer c.admissionMutex.Unlock()
+	if ctx.Err() != nil {
+		return 0, ctx.Err()
+	}
+	if c.store.mirror.Lookup(clusterSchema.Key(clusterRecordName)).Revision != record.Revision {
+		return 0, control.ErrConflict
 	}
 	joined := request.Node
 	joined.ID, joined.Voter, joined.Draining = row.Value.ID, row.Value.Voter, row.Value.Draining

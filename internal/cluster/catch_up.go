@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -131,6 +134,10 @@ func (s *supervisor) describeRecovery() string {
 	if missing == nil || s.store.endpoints.hasQuorum() {
 		return ""
 	}
+	if others := s.prober.findFailedNodes(pki.ErrOtherRelease); len(others) > 0 {
+		return "Another release of fieldcam runs on " + s.formatNodeNames(slices.Sorted(maps.Keys(others))) +
+			". Stop all nodes, and start them with the same release."
+	}
 	var diskFaults []string
 	for _, node := range s.store.nodes.List() {
 		if cause := (*s.statuses.Load())[node.ID].DiskError; cause != "" {
@@ -143,13 +150,17 @@ func (s *supervisor) describeRecovery() string {
 	if len(*missing) == 0 {
 		return "The nodes that answer have not elected a leader. If that lasts, " + command
 	}
+	return fmt.Sprintf("The cluster is waiting for %[1]s. To go on without %[1]s, %s", s.formatNodeNames(*missing), command)
+}
+
+func (s *supervisor) formatNodeNames(ids []control.NodeID) string {
 	var names []string
-	for _, id := range *missing {
+	for _, id := range ids {
 		name := "node " + id.String()
 		if node, listed := s.store.nodes.Get(id); listed {
 			name = node.Name
 		}
 		names = append(names, name)
 	}
-	return fmt.Sprintf("The cluster is waiting for %[1]s. To go on without %[1]s, %s", strings.Join(names, ", "), command)
+	return strings.Join(names, ", ")
 }

@@ -70,6 +70,7 @@ type Cluster struct {
 	// openedRevision is that of the state from which the node started.
 	openedRevision control.Revision
 
+	admissionMutex sync.Mutex
 	// saveMutex serializes saveState and guards savedRevision.
 	saveMutex      sync.Mutex
 	savedRevision  control.Revision
@@ -144,7 +145,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 func newMemberConfig(directory *statedir.Directory, node config.Node, logger *slog.Logger) member.Config {
 	return member.Config{
 		Directory: directory.EtcdPath(), Address: node.Cluster.Advertise, SourceIP: getSourceIP(node), Logger: logger,
-		KeyPairFile: directory.KeyPairPath(), AuthorityFile: directory.AuthorityPath(), ServerName: pki.PeerServerName,
+		KeyPairFile: directory.KeyPairPath(), AuthorityFile: directory.AuthorityPath(), ServerName: pki.ProtocolServerName,
 	}
 }
 

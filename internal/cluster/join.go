@@ -82,7 +82,7 @@ func joinCluster(ctx context.Context, directory *statedir.Directory, node config
 	}
 	client := rpc.NewClient(pki.NewPinnedClientTLS(token.Authority), getSourceIP(node))
 	defer client.CloseIdleConnections()
-	request := joinRequest{Secret: token.Secret, Node: applyConfig(control.NodeInfo{}, node)}
+	request := joinRequest{Secret: token.Secret, Node: applyConfig(control.NodeInfo{}, node), Protocol: pki.ProtocolServerName}
 	addresses := slices.Concat(node.Cluster.JoinAddresses, token.Addresses)
 	warnings := rate.Sometimes{Interval: warningInterval}
 	lastError := ctx.Err()
@@ -94,7 +94,7 @@ func joinCluster(ctx context.Context, directory *statedir.Directory, node config
 			if err == nil {
 				return state, directory.WriteState(state)
 			}
-			if _, refused := errors.AsType[*rpc.Refusal](err); refused || errors.Is(err, pki.ErrWrongAuthority) {
+			if _, refused := errors.AsType[*rpc.Refusal](err); refused || errors.Is(err, pki.ErrWrongAuthority) || errors.Is(err, pki.ErrOtherRelease) {
 				return statedir.State{}, fmt.Errorf("join the cluster: %w", err)
 			}
 			if lastError == nil || ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -68,7 +69,7 @@ func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.Node
 	}
 	return voters.Plan(voters.LeaderState{
 		Leader: d.store.endpoints.self, Nodes: nodes, Members: view.Members,
-		Statuses: statuses, Silences: d.prober.measureSilences(nodes), ClosedPorts: d.prober.getClosedPorts(),
+		Statuses: statuses, Silences: d.prober.measureSilences(nodes), ClosedPorts: d.prober.findFailedNodes(syscall.ECONNREFUSED),
 	})
 }
 

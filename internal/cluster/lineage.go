@@ -8,7 +8,7 @@ import (
 	"example.com/fieldcam/internal/cluster/member"
 )
 
-// lineageHeader carries the sender's lineageState as JSON in each call on the control port. Earlier releases omit it.
+// lineageHeader carries the sender's lineageState as JSON in each call on the control port.
 const lineageHeader = "Fieldcam-Lineage"
 
 // lineageState identifies the etcd cluster that produced a node's control state.

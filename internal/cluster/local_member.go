@@ -85,7 +85,7 @@ func (l *localMember) getConfig() member.Config {
 func (l *localMember) getStatus() voters.Status {
 	lacksSpace := l.running.Load() == nil && !l.directory.HasFreeBytes(minJoiningBytes) // The last probe may be a second old.
 	l.mutex.Lock()
-	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
+	status := voters.Status{Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
 	if err := l.disk.getError(); err != nil {
 		status.DiskError = err.Error()
 	}

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/wait"
@@ -48,8 +48,8 @@ type prober struct {
 	// movedPeers holds the addresses that peers have reported for themselves and that the node table lacks.
 	// reportedAddresses holds those that peers have reported for others.
 	movedPeers, reportedAddresses map[control.NodeID]string
-	// closedPorts holds the nodes whose hosts have refused the connection of their last probe.
-	closedPorts map[control.NodeID]bool
+	// probeErrors holds the result of each node's last probe.
+	probeErrors map[control.NodeID]error
 	// collision is the answer in this round of a node that runs another restore with this lineage number.
 	collision error
 	// probedAt is the last round in which a peer had probed this node, or no peer answered.
@@ -60,7 +60,7 @@ func newProber(store *store, local *localMember) *prober {
 	return &prober{
 		store: store, local: local, startedAt: time.Now(), probedAt: time.Now(), wake: make(chan struct{}, 1),
 		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
-		joinRequestedAt: map[control.NodeID]time.Time{}, closedPorts: map[control.NodeID]bool{},
+		joinRequestedAt: map[control.NodeID]time.Time{}, probeErrors: map[control.NodeID]error{},
 		movedPeers: map[control.NodeID]string{}, reportedAddresses: map[control.NodeID]string{},
 	}
 }
@@ -200,7 +200,7 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 		p.store.endpoints.recordFailure(target.ID)
 	}
 	p.mutex.Lock()
-	p.closedPorts[target.ID] = errors.Is(err, syscall.ECONNREFUSED)
+	p.probeErrors[target.ID] = err
 	p.mutex.Unlock()
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
@@ -228,6 +228,9 @@ func (p *prober) isRunningElsewhere(ctx context.Context, row control.NodeInfo, a
 	if err == nil {
 		return status.Address != address || row.ControlAddress == address
 	}
+	if errors.Is(err, pki.ErrOtherRelease) {
+		return true
+	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		return false
 	}
@@ -251,10 +254,17 @@ func (p *prober) checkInbound() error {
 	return fmt.Errorf("other nodes do not reach this one at %s; check `host` and the firewall", p.local.template.Address)
 }
 
-func (p *prober) getClosedPorts() map[control.NodeID]bool {
+// findFailedNodes returns the set of nodes whose last probe has failed with cause.
+func (p *prober) findFailedNodes(cause error) map[control.NodeID]bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return maps.Clone(p.closedPorts)
+	failed := map[control.NodeID]bool{}
+	for node, err := range p.probeErrors {
+		if errors.Is(err, cause) {
+			failed[node] = true
+		}
+	}
+	return failed
 }
 
 // measureSilences returns the time since each node was last heard, or since this process started.

@@ -32,6 +32,8 @@ var (
 type joinRequest struct {
 	Secret []byte
 	Node   control.NodeInfo
+	// Protocol is the sender's pki.ProtocolServerName. It has no certificate yet.
+	Protocol string
 }
 
 type statusRequest struct {

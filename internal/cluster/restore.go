@@ -17,6 +17,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
@@ -159,7 +160,9 @@ func findNewestRevision(ctx context.Context, client *http.Client, restored, loca
 		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
 		status, err := statusMethod.Call(attempt, client, node.ControlAddress, statusRequest{})
 		cancel()
-		if err != nil {
+		if errors.Is(err, pki.ErrOtherRelease) { // It may have a quorum.
+			return 0, fmt.Errorf("node %q: %w", node.Name, pki.ErrOtherRelease)
+		} else if err != nil {
 			continue
 		}
 		if status.View.HasLeader && options.IsDrill {

@@ -82,6 +82,9 @@ func (c *Cluster) newServer() *http.Server {
 			case peer == 0:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
+			case pki.CheckPeerRelease(*r.TLS) != nil:
+				c.metrics.refusedRequests.Inc()
+				http.Error(w, pki.ErrOtherRelease.Error(), http.StatusUpgradeRequired)
 			case c.isRealProbeOfDrill(r):
 				http.Error(w, "this node runs a drill", http.StatusServiceUnavailable)
 			case c.isRemovedNode(peer) && c.mayLackRow(peer, *r.TLS):

@@ -120,7 +120,7 @@ func (s *Service) updateLimits() {
 	}
 	for _, message := range effects.Messages {
 		for _, peer := range s.config.Mesh.Peers() {
-			if !peer.IsOutdated || controller.IsCellMessage(message) {
+			{
 				s.config.Mesh.Send(peer.Member.Node, mesh.KindShortageReport, message)
 			}
 		}

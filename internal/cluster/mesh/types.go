@@ -60,8 +60,6 @@ type PeerState struct {
 	IsClosed bool
 	// IsReported is set if the state comes from the voters.
 	IsReported bool
-	// IsOutdated is never set.
-	IsOutdated bool
 	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Observers get no call for it.
 	IsLate bool
 	// WentSilent is set if the peer became unreachable while its connections were open. Observers get no call for it.

@@ -87,8 +87,10 @@ func NewPinnedClientTLS(fingerprint Fingerprint) *tls.Config {
 			}
 			roots := x509.NewCertPool()
 			roots.AddCert(chain[1])
-			_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: PeerServerName})
-			return err
+			if _, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, DNSName: PeerServerName}); err != nil {
+				return err
+			}
+			return CheckPeerRelease(state)
 		},
 	}
 }

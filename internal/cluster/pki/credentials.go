@@ -66,7 +66,7 @@ func (c *Credentials) issueCertificates(now time.Time, lineage int64, restoreID 
 			CommonName: "fieldcam node " + c.node.String(), SerialNumber: c.node.String(),
 			OrganizationalUnit: []string{strconv.FormatInt(lineage, 10)}, Organization: strings.Fields(restoreID),
 		},
-		DNSNames:  []string{PeerServerName},
+		DNSNames:  []string{PeerServerName, ProtocolServerName},
 		NotBefore: beginningOfTime, NotAfter: now.Add(certificateLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -129,15 +129,15 @@ func (c *Credentials) NewServerTLS() *tls.Config {
 	}
 }
 
-// NewClientTLS returns a configuration for connecting to any node of the cluster.
+// NewClientTLS returns a configuration for connecting to any node of the cluster that runs this release.
 func (c *Credentials) NewClientTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: c.authority.pool, ServerName: PeerServerName,
+		MinVersion: tls.VersionTLS13, RootCAs: c.authority.pool, ServerName: PeerServerName, VerifyConnection: CheckPeerRelease,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current.Load().peer, nil },
 	}
 }
 
-// CheckPeerLineage fails if the verified peer's certificate names another lineage. Those of earlier releases name none.
+// CheckPeerLineage fails if the verified peer's certificate names another lineage.
 func CheckPeerLineage(state tls.ConnectionState, lineage int64, restoreID string) error {
 	if units := state.PeerCertificates[0].Subject.OrganizationalUnit; len(units) > 0 && units[0] != strconv.FormatInt(lineage, 10) {
 		return fmt.Errorf("a restore separates node %d, of lineage %s, from this node, of lineage %d", PeerNodeID(state), units[0], lineage)

@@ -19,7 +19,7 @@ func newStoredStatus(node control.NodeID, lastIndex uint64, configurations ...st
 		}
 		log.Configurations = append(log.Configurations, Configuration{Voters: names})
 	}
-	return Status{Version: StatusVersion, Node: node, State: MemberStored, Log: log}
+	return Status{Node: node, State: MemberStored, Log: log}
 }
 
 func newLeaderStatus(node control.NodeID, index uint64, names ...string) Status {
@@ -31,8 +31,7 @@ func newLeaderStatus(node control.NodeID, index uint64, names ...string) Status 
 }
 
 func TestDecideMemberAction(t *testing.T) {
-	stored, previousRelease := newStoredStatus, newLeaderStatus(2, 20, "1-a", "2-a")
-	previousRelease.View.HasLeader, previousRelease.View.IsLeader = false, false
+	stored := newStoredStatus
 	for name, test := range map[string]struct {
 		statuses []Status
 		expected MemberAction
@@ -46,7 +45,6 @@ func TestDecideMemberAction(t *testing.T) {
 		"a majority of an older configuration is incomplete": {
 			[]Status{stored(1, 19, "123", "1234"), stored(2, 20, "123", "1234"), stored(4, 21, "1234")}, ActionKeep,
 		},
-		"a running peer reports no log":   {[]Status{stored(1, 20, "12"), previousRelease}, ActionResume},
 		"a stored peer reports no log":    {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), {Node: 3, State: MemberStored}}, ActionKeep},
 		"a leader will replace it":        {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 20, "1-a", "2-a", "3-a")}, ActionKeep},
 		"a leader has removed it":         {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 20, "2-a", "3-a")}, ActionDiscard},
@@ -77,9 +75,9 @@ func TestSoleVoterWaitsForTheVotersInTheNodeTable(t *testing.T) {
 	nodes := []control.NodeInfo{{ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: 3}}
 	statuses := map[control.NodeID]Status{1: newStoredStatus(1, 20, "1")}
 	assert.Equal(t, Restart{Missing: []control.NodeID{2}}, PlanRestart(nodes, statuses))
-	statuses[2] = Status{Version: StatusVersion, Node: 2, State: MemberRunning}
+	statuses[2] = Status{Node: 2, State: MemberRunning}
 	assert.Empty(t, PlanRestart(nodes, statuses).Resumed, "node 2 has not reported its log")
-	statuses[2] = Status{Version: StatusVersion, Node: 2}
+	statuses[2] = Status{Node: 2}
 	assert.Equal(t, []string{"1-a"}, PlanRestart(nodes, statuses).Resumed)
 }
 

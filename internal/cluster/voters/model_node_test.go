@@ -128,7 +128,7 @@ func (n *modelNode) isLeader() bool {
 }
 
 func (n *modelNode) getStatus() Status {
-	status := Status{Version: StatusVersion, Node: n.id, MemberName: n.offered.Name, Committed: n.disk.committed}
+	status := Status{Node: n.id, MemberName: n.offered.Name, Committed: n.disk.committed}
 	if n.disk.member.ID == 0 {
 		return status
 	}

@@ -91,14 +91,10 @@ const (
 	MemberRunning
 )
 
-// StatusVersion is the Version of this release's statuses. Version 0 has no Log, Committed or EmptyNodes.
-const StatusVersion = 1
-
 // Status is what nodes tell each other about once a second.
 type Status struct {
-	Version uint8
-	Node    control.NodeID
-	// Name is that in the node's own row. Earlier releases do not set it.
+	Node control.NodeID
+	// Name is that in the node's own row.
 	Name    string
 	Address string
 	State   MemberState
@@ -115,7 +111,7 @@ type Status struct {
 	EmptyNodes []control.NodeID
 	// Revision is that of the node's copy of the control state.
 	Revision control.Revision
-	// ListsSeveralVoters describes the node table of that copy. Earlier releases do not set it.
+	// ListsSeveralVoters describes the node table of that copy.
 	ListsSeveralVoters bool
 	// DiskError says why the node's disk cannot hold a member, or is empty.
 	DiskError string
@@ -137,9 +133,6 @@ func (s Status) CountsVoteOf(node control.NodeID) bool {
 
 // getLog returns the log of the node's member, and whether the status counts as an answer for PlanRestart.
 func (s Status) getLog() (log Log, known bool) {
-	if s.Version == 0 && s.State == MemberRunning { // The election needs its vote, so raft compares its log.
-		return s.summarizeView(), true
-	}
 	return s.Log, s.State == MemberAbsent || s.Log.MemberName != ""
 }
 
