@@ -129,9 +129,9 @@ func addAgentStatusRows(table textTable, status control.Status) {
 
 func addAgentModemRows(table textTable, status control.Status) {
 	table.addRow()
-	table.addRow("MODEM", "STATE", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
+	table.addRow("MODEM", "STATE", "TRANSPORT", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
 	for _, modem := range status.Modems {
 		state := strings.TrimSuffix(modem.State+": "+status.SendErrors[modem.Name], ": ")
-		table.addRow(modem.Name, state, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
+		table.addRow(modem.Name, state, modem.Transport, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
 	}
 }

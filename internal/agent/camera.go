@@ -2,11 +2,9 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -14,9 +12,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/core"
-	"example.com/fieldcam/internal/agent/modem"
 	"example.com/fieldcam/internal/agent/spool"
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -34,7 +30,7 @@ type camera struct {
 	epochFile      *epochFile
 	core           *core.Core
 	control        *control.Server
-	modems         []*modem.Modem
+	modems         []*cameraModem
 	reporter       *statusReporter
 	orphanedSpools []control.OrphanedSpool
 	isRemoved      bool
@@ -150,33 +146,8 @@ func (c *camera) startDiskJob(job *spool.Job) {
 	}()
 }
 
-// startModems opens the camera's sockets on each modem, unless they are open.
-func (c *camera) startModems(ctx context.Context) {
-	if c.modemTasks != nil {
-		return
-	}
-	c.modems = nil
-	for path, settings := range c.loop.config.Modems {
-		added := modem.New(modem.Config{
-			Interface:     settings.Interface,
-			DSCP:          uint8(c.loop.config.DSCP),
-			HostCacheFile: filepath.Join(c.spoolDirectory, "hosts-"+nameModem(settings)+".json"),
-			Logger:        c.logger.With("interface", nameModem(settings)),
-			OnDatagram: func(port bond.PortIndex, datagram []byte) {
-				c.loop.postEvent(ctx, func(now media.Instant) { c.core.HandleDatagram(now, path, port, datagram) })
-			},
-			OnLinkChange: func(isUp bool) {
-				c.loop.postEvent(ctx, func(now media.Instant) { c.core.SetPathUp(now, path, isUp) })
-			},
-		})
-		c.modems, c.modemTasks = append(c.modems, added), append(c.modemTasks, c.loop.startTask(ctx, added.Run))
-	}
-}
-
 // flushCore passes the Core's output to the modems and the encoder.
 func (c *camera) flushCore(now media.Instant, buffer []byte) {
-	for datagram, ok := c.core.NextDatagram(now, buffer); ok; datagram, ok = c.core.NextDatagram(now, buffer) {
-		c.modems[datagram.Path].Send(datagram.Port, datagram.Address, datagram.Payload)
-	}
+	c.core.SendDatagrams(now, buffer)
 	c.control.PublishCommand(control.EncoderCommand{BitrateKbps: c.core.BitrateTarget() / 1000, Keyframe: c.core.TakeKeyframeRequest()})
 }

@@ -47,11 +47,7 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 	if current.RefusedFrames > 0 {
 		status.FrameRefusal = current.FrameRefusal.String()
 	}
-	for path, modem := range c.modems {
-		if err := modem.SendError(); err != nil {
-			status.SendErrors[current.Modems[path].Name] = err.Error()
-		}
-	}
+	c.reportRoutes(now, &status)
 	return status
 }
 

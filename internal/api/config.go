@@ -25,6 +25,7 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
@@ -40,6 +41,9 @@ type Config struct {
 	Settings config.Node
 	Version  string
 	Listener net.Listener
+	// CameraListener, which may be nil, serves only Tunnel. Listener serves that too.
+	CameraListener net.Listener
+	Tunnel         *tunnel.Server
 	// DefaultCertificate is used when Settings names no certificate file.
 	DefaultCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
 	// SigningKey authenticates sessions. It is the same on every node.

@@ -63,8 +63,7 @@ func (s *Server) newMux() *http.ServeMux {
 
 func (s *Server) serveRoute(route route, w *responseWriter, r *http.Request) {
 	start := time.Now()
-	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
-	c := &call{server: s, ctx: r.Context(), request: r, response: w, source: remote.Addr()}
+	c := &call{server: s, ctx: r.Context(), request: r, response: w, source: s.findClientAddress(r)}
 	defer func() { s.metrics.observeRequest(route, c.response.status, time.Since(start)) }()
 
 	err := s.runHandler(route, c)
@@ -108,6 +107,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 	var release context.CancelFunc
 	if route.isStream {
 		c.ctx, release = s.streams.addStream(c)
+		c.response.Header().Set("X-Accel-Buffering", "no") // By default nginx holds a response back until its buffer is full.
 	} else {
 		c.ctx, release = context.WithTimeout(c.ctx, requestTimeout)
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -41,7 +42,8 @@ const (
 // Server is the HTTP server of one node.
 type Server struct {
 	Config
-	auth *auth.Service
+	auth           *auth.Service
+	trustedProxies []netip.Prefix
 	// oidc is nil unless single sign-on is configured.
 	oidc           *auth.OIDC
 	httpServer     *http.Server
@@ -67,6 +69,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry), fetches: make(chan footageFetch, maxQueuedFetches)}
 	s.droppedFetches = newDroppedFetchCounter(config.Registry)
+	s.trustedProxies = config.Settings.API.ListTrustedProxies()
 	s.largeBodySlots = semaphore.NewWeighted(int64(max(1, config.Settings.MemoryMiB/memoryMiBPerLargeBody)))
 	s.auth, err = auth.New(auth.Config{
 		Store:           config.Store,
@@ -104,6 +107,7 @@ func (s *Server) configureHTTP(mux *http.ServeMux, tlsConfig *tls.Config) {
 		ConnContext:       s.addConnection,
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
+	s.addCameraTunnel(s.httpServer)
 	preauth.ConfigureServer(s.httpServer)
 	preauth.ChargeParsedHeaders(s.httpServer)
 }
@@ -168,6 +172,7 @@ func (s *Server) shutDownHTTP() {
 func (s *Server) serveHTTP(ctx context.Context) error {
 	listener := netutil.LimitListener(eventloop.Listener{Listener: s.Listener}, connectionsPerMiB*s.Settings.MemoryMiB)
 	listener = preauth.NewListener(listener, preauthBytesPerMiB*s.Settings.MemoryMiB)
+	defer s.startCameraListener(listener)()
 	var err error
 	if s.Settings.API.PlainHTTP {
 		err = s.httpServer.Serve(listener)

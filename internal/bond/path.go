@@ -114,6 +114,8 @@ type path struct {
 	rebindCount        int
 	handshakeAt        media.Instant
 	lastTrialPort      PortIndex
+	// isOrdered is the value of Sender.SetPathOrdered.
+	isOrdered bool
 	// hasMissedHandshake says that the latest stall began with the session, on a path that worked before.
 	hasMissedHandshake bool
 

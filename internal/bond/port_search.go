@@ -114,6 +114,19 @@ func (s *Sender) TryPort(id wire.PathID, port PortIndex) {
 	}
 }
 
+// MovePort has a silent path go on from port, a result of AllocatePort on which a node has just answered.
+func (s *Sender) MovePort(now media.Instant, id wire.PathID, port PortIndex) {
+	p := s.pathsByID[id]
+	p.portSearch, p.lastProbeAt, p.hasMissedHandshake = portSearch{port: port}, estimate.DistantPast, false
+	s.NotePathAlive(now, id, port)
+}
+
+// IsPortInUse reports whether the path's data or probes leave from port.
+func (s *Sender) IsPortInUse(id wire.PathID, port PortIndex) bool {
+	p := s.pathsByID[id]
+	return port == p.getSendingPort() || port == p.port || s.hasSession && p.isSearching && port-p.port < searchPortCount
+}
+
 // AbandonPort stalls a path that uses port and starts its search, without waiting for its packets to be overdue.
 func (s *Sender) AbandonPort(now media.Instant, id wire.PathID, port PortIndex) {
 	if p := s.pathsByID[id]; p != nil && p.port == port && !p.isStalled {

@@ -149,7 +149,7 @@ func (s *Sender) getAckTimeout() time.Duration {
 }
 
 func (p *path) getLateAllowance() time.Duration {
-	allowance := max(p.lateAllowance, p.predictionError)
+	allowance := max(p.lateAllowance, p.predictionError, p.getRetransmissionAllowance())
 	if p.isUnwatched {
 		return max(allowance, unwatchedLateAllowance)
 	}

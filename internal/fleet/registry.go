@@ -77,6 +77,8 @@ type Config struct {
 	// ClusterKey and IngestAddresses go into each stream key.
 	ClusterKey      wire.PublicKey
 	IngestAddresses func() []string
+	// ListAlternatives, if set, completes those addresses.
+	ListAlternatives func(addresses []string) wire.Alternatives
 	// NewRecordOp returns the write of a new camera's ownership record.
 	NewRecordOp func(media.CameraID, wire.PublicKey) control.Op
 	// Now returns the cluster time. It defaults to the wall clock.
@@ -225,5 +227,9 @@ func (r *Registry) CountByGroup() map[string]int {
 
 // NewStreamKey draws a key for a camera. The caller stores its public half in the ownership record.
 func (r *Registry) NewStreamKey(id media.CameraID) wire.StreamKey {
-	return wire.NewStreamKey(id, r.config.ClusterKey, r.config.IngestAddresses())
+	key := wire.NewStreamKey(id, r.config.ClusterKey, r.config.IngestAddresses())
+	if r.config.ListAlternatives != nil {
+		key.Alternatives = r.config.ListAlternatives(key.Addresses)
+	}
+	return key
 }

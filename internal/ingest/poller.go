@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/ingest/shard"
+	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
 )
@@ -18,7 +19,9 @@ const maxReadsPerPoll = 16
 // poller connects one shard to its socket and its outputs.
 type poller struct {
 	group   *shard.Group
+	index   int
 	socket  *udpsocket.Socket
+	tunnel  *tunnel.Server
 	outputs shard.Outputs
 	task    *eventloop.Task
 
@@ -42,6 +45,7 @@ func (p *poller) pollShard() (hasBacklog bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isSocketEmpty := p.readSocket()
+	p.tunnel.ReceiveDatagrams(p.index, p.shard.ReceiveDatagram)
 	now := media.Now()
 	p.polledAt, p.pollInterval = now, now.Sub(p.polledAt)
 	p.urgentDelay.Store(int64(p.pollInterval))
@@ -51,6 +55,12 @@ func (p *poller) pollShard() (hasBacklog bool) {
 		p.group.CountDrops(shard.DropSendError, errorCount)
 	}
 	return !isSocketEmpty || p.shard.HasBacklog()
+}
+
+func (p *poller) sendDatagram(to *udpsocket.Endpoint, data []byte) {
+	if !p.tunnel.SendDatagram(to, data) {
+		p.socket.Send(to, data)
+	}
 }
 
 func (p *poller) readSocket() (isEmpty bool) {

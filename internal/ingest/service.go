@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/ingest/shard"
+	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -25,14 +26,18 @@ type Config struct {
 	// New sets SendDatagram and SendMessage.
 	Outputs       shard.Outputs
 	ListenAddress string
-	Loop          *eventloop.Loop
-	Mesh          *mesh.Mesh
-	Registerer    prometheus.Registerer
+	// TunnelBytes is the memory of the authenticated connections of the TLS fallback.
+	TunnelBytes int64
+	Loop        *eventloop.Loop
+	Mesh        *mesh.Mesh
+	Registerer  prometheus.Registerer
 }
 
 // Service is one node's data plane.
 type Service struct {
 	*shard.Group
+	// Tunnel takes the connections of the TLS fallback.
+	Tunnel  *tunnel.Server
 	config  Config
 	pollers []*poller
 }
@@ -51,10 +56,14 @@ func New(config Config) (*Service, error) {
 	}
 	config.Network, config.Random = config.Mesh, rand.Reader
 	s := &Service{Group: shard.NewGroup(config.Config), config: config}
+	s.Tunnel = tunnel.NewServer(tunnel.Config{
+		ShardCount: config.ShardCount, MaxConnections: int(config.TunnelBytes / tunnel.ConnectionBytes), Registerer: config.Registerer,
+	})
 	for index, socket := range sockets {
-		outputs := config.Outputs
-		outputs.SendDatagram, outputs.SendMessage = socket.Send, config.Mesh.Send
-		p := &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs, polledAt: media.Now()}
+		p := &poller{
+			group: s.Group, shard: s.Shards()[index], index: index, socket: socket, tunnel: s.Tunnel, outputs: config.Outputs, polledAt: media.Now(),
+		}
+		p.outputs.SendDatagram, p.outputs.SendMessage = p.sendDatagram, config.Mesh.Send
 		p.urgentHandledAt.Store(int64(p.polledAt))
 		p.task = config.Loop.NewTask(eventloop.PhaseShard, p.pollShard)
 		p.task.Schedule()

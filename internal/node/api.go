@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/api/live"
@@ -17,6 +18,12 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
+	var cameraListener net.Listener
+	if address := n.settings.Ingest.TLSListen; address != "" {
+		if cameraListener, err = n.listenTCP("ingest.tls_listen", address); err != nil {
+			return err
+		}
+	}
 	auditLog, err := n.openAuditLog()
 	if err != nil {
 		return err
@@ -26,6 +33,8 @@ func (n *node) buildAPI() error {
 		Settings:           n.settings,
 		Version:            n.version,
 		Listener:           listener,
+		CameraListener:     cameraListener,
+		Tunnel:             n.ingest.Tunnel,
 		DefaultCertificate: n.cluster.GetHTTPSCertificate,
 		SigningKey:         n.cluster.Secrets().SignInKey,
 		Store:              n.cluster.Store(),

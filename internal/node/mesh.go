@@ -34,5 +34,6 @@ func (n *node) applyAddresses(nodes []control.NodeInfo) {
 		}
 	}
 	n.mesh.SetNodes(nodes)
+	n.addressBook.SetNodes(n.cluster.Self().ID, nodes)
 	n.ingestAddresses.Store(&ingestAddresses)
 }

@@ -51,6 +51,7 @@ type node struct {
 	budget   memoryBudget
 
 	isStopping      atomic.Bool
+	addressBook     ingest.AddressBook
 	ingestAddresses atomic.Pointer[[]string]
 
 	cluster   *cluster.Cluster

@@ -40,12 +40,13 @@ func (n *node) buildStore() (err error) {
 
 func (n *node) buildRecording() (err error) {
 	n.fleet = fleet.New(fleet.Config{
-		Store:           n.cluster.Store(),
-		ClusterKey:      n.getClusterKey().Public(),
-		IngestAddresses: n.getIngestAddresses,
-		NewRecordOp:     ownership.NewRecordOp,
-		Now:             n.readClusterTime,
-		Logger:          n.logger,
+		Store:            n.cluster.Store(),
+		ClusterKey:       n.getClusterKey().Public(),
+		IngestAddresses:  n.getIngestAddresses,
+		ListAlternatives: n.addressBook.ListAlternatives,
+		NewRecordOp:      ownership.NewRecordOp,
+		Now:              n.readClusterTime,
+		Logger:           n.logger,
 	})
 	n.addCleanup(n.fleet.Close)
 	archive, err := n.buildArchive()

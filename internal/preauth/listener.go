@@ -27,7 +27,11 @@ const (
 
 type listener struct {
 	net.Listener
+	*budget
+}
 
+// budget is the memory of the unauthenticated connections of one or more listeners.
+type budget struct {
 	mutex     sync.Mutex
 	freeBytes int
 	pending   list.List // of *Conn, oldest first
@@ -35,7 +39,12 @@ type listener struct {
 
 // NewListener returns a listener whose unauthenticated connections share budgetBytes.
 func NewListener(inner net.Listener, budgetBytes int) net.Listener {
-	return &listener{Listener: inner, freeBytes: budgetBytes}
+	return &listener{inner, &budget{freeBytes: budgetBytes}}
+}
+
+// ShareBudget returns a listener whose unauthenticated connections share the budget of other, a result of NewListener.
+func ShareBudget(inner, other net.Listener) net.Listener {
+	return &listener{inner, other.(*listener).budget}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -82,6 +91,9 @@ func (a localAddress) Unwrap() net.Addr { return a.Addr }
 
 // LocalAddr implements net.Conn.
 func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
+
+// GetListenerAddress returns the address of the listener that accepted c.
+func (c *Conn) GetListenerAddress() net.Addr { return c.listener.Addr() }
 
 // FindConn returns the Conn that wrapper is or wraps.
 func FindConn(wrapper net.Conn) *Conn { return wrapper.LocalAddr().(localAddress).conn }

@@ -58,6 +58,8 @@ const (
 	TypeReset
 	TypeOwnerQuery
 	TypeOwnerReply
+	TypeRouteQuery
+	TypeRouteReply
 )
 
 // Header is the clear start of every datagram. Integers are big-endian.
@@ -103,7 +105,7 @@ func (t Type) allowsSize(size int) bool {
 		return size <= HelloSize
 	case TypeReset:
 		return size == resetSize
-	case TypeOwnerQuery, TypeOwnerReply:
+	case TypeOwnerQuery, TypeOwnerReply, TypeRouteQuery, TypeRouteReply:
 		return size == HeaderSize
 	default:
 		return false

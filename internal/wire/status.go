@@ -20,6 +20,8 @@ type ModemStatus struct {
 	EstimateKbps uint32  `json:"estimate_kbps" cbor:"4,keyasint,omitempty"`
 	RTTMs        uint32  `json:"rtt_ms" cbor:"5,keyasint,omitempty"`
 	Loss         float32 `json:"loss" cbor:"6,keyasint,omitempty"`
+	// Transport is that of the route that last carried the path's data.
+	Transport Transport `json:"transport" cbor:"7,keyasint,omitempty"`
 }
 
 // AgentStatus goes from the agent to the owner about once a second, unless UploadStatus.IsIdle is set.
@@ -133,7 +135,8 @@ type Notice struct {
 	ClusterTime     media.Timestamp `cbor:"2,keyasint,omitempty"`
 	TimeUncertainty time.Duration   `cbor:"3,keyasint,omitempty"`
 	// Addresses are the cluster's current ingest addresses, as host:port.
-	Addresses []string `cbor:"4,keyasint,omitempty"`
+	Addresses    []string     `cbor:"4,keyasint,omitempty"`
+	Alternatives Alternatives `cbor:"20,keyasint,omitempty"`
 	// RateLimit may also be sent alone, in a Notice whose ClusterTime is zero.
 	RateLimit *RateLimit `cbor:"5,keyasint,omitempty"`
 	// Epoch, if not zero, is a later epoch of the same owner in which the session continues.

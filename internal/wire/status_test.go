@@ -12,7 +12,7 @@ import (
 )
 
 func TestLargestStatusFitsOneDatagram(t *testing.T) {
-	modem := ModemStatus{strings.Repeat("n", 32), "probing", math.MaxUint32, math.MaxUint32, math.MaxUint32, 0.123}
+	modem := ModemStatus{strings.Repeat("n", 32), "probing", math.MaxUint32, math.MaxUint32, math.MaxUint32, 0.123, TransportTLS}
 	status := AgentStatus{
 		SentAt:            math.MaxInt64,
 		Modems:            slices.Repeat([]ModemStatus{modem}, MaxPaths),

@@ -23,12 +23,13 @@ type StreamKey struct {
 	Private PrivateKey     `cbor:"2,keyasint"`
 	Cluster PublicKey      `cbor:"3,keyasint"`
 	// Addresses are the cluster's ingest addresses, as host:port, when the key was issued.
-	Addresses []string `cbor:"4,keyasint"`
+	Addresses    []string     `cbor:"4,keyasint"`
+	Alternatives Alternatives `cbor:"5,keyasint,omitempty"`
 }
 
 // NewStreamKey draws a key for camera. The cluster keeps only Private.Public().
 func NewStreamKey(camera media.CameraID, cluster PublicKey, addresses []string) StreamKey {
-	return StreamKey{camera, NewPrivateKey(), cluster, addresses}
+	return StreamKey{Camera: camera, Private: NewPrivateKey(), Cluster: cluster, Addresses: addresses}
 }
 
 // Encode returns the pasteable form of k: a prefix, then base64url of CBOR and its CRC-32.

@@ -50,7 +50,7 @@ type Status struct {
 	SpoolError       string `json:"spool_error,omitempty"`
 	// FrameRefusal is why the cluster refused the latest of RefusedFrames.
 	FrameRefusal string `json:"frame_refusal,omitempty"`
-	// SendErrors says, by modem, why its latest datagram was not sent.
+	// SendErrors says, by modem, why one that is down reaches no node.
 	SendErrors     map[string]string `json:"send_errors,omitempty"`
 	OrphanedSpools []OrphanedSpool   `json:"orphaned_spools,omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/fieldcam/internal/agent/route"
 	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
@@ -84,6 +85,8 @@ type Datagram struct {
 	Port bond.PortIndex
 	// Address is the ingest address as "host:port". It is constant while Port is open.
 	Address string
+	// Route is the way to Address. It is nil without Core.SetBind.
+	Route   *route.Route
 	Payload []byte
 }
 

@@ -160,6 +160,8 @@ func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, 
 		c.handleWelcome(now, path, port, header.Session, datagram)
 	case wire.TypeReset:
 		c.handleReset(now, path, port, datagram)
+	case wire.TypeRouteReply:
+		c.handleRouteReply(now, path, header)
 	case wire.TypeOwnerReply:
 		c.handleOwnerReply(now, path, port, header)
 	}

@@ -15,9 +15,10 @@ const (
 	ownerQueryInterval = 100 * time.Millisecond
 	// queriesPerNode lets 98% of searches find the owner behind a load balancer that hashes source ports.
 	queriesPerNode = 4
+	// maxFailedSearchCount consecutive failures end a path's searches for the session.
+	maxFailedSearchCount = 3
 	// The interval between searches doubles after each one that fails.
 	minOwnerSearchInterval = 10 * time.Second
-	maxOwnerSearchInterval = time.Hour
 )
 
 // ownerSearch finds a source port whose datagrams land on the owner, and so need no relay. It queries the port in use
@@ -27,8 +28,8 @@ const (
 type ownerSearch struct {
 	nextQueryAt media.Instant
 	// queryCount is zero between searches.
-	queryCount int
-	interval   time.Duration
+	queryCount  int
+	failedCount int
 }
 
 // ownerLocation is what the Welcome says about where the owner is.
@@ -40,8 +41,11 @@ type ownerLocation struct {
 
 func (c *Core) startOwnerSearches(now media.Instant, welcome *wire.Welcome) {
 	c.owner = ownerLocation{welcome.OwnerAddress, int(welcome.NodeCount)}
+	if c.owner.nodeCount > wire.MaxSearchedNodeCount {
+		c.owner.nodeCount = 0
+	}
 	for index := range c.paths {
-		c.paths[index].ownerSearch = ownerSearch{nextQueryAt: now, interval: minOwnerSearchInterval}
+		c.paths[index].ownerSearch = ownerSearch{nextQueryAt: now}
 	}
 }
 
@@ -50,22 +54,23 @@ func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool
 	for index := range c.paths {
 		p, id := &c.paths[index], wire.PathID(index)
 		search := &p.ownerSearch
-		if now < search.nextQueryAt || !p.isUp || c.owner.nodeCount == 0 {
+		if now < search.nextQueryAt || !p.isUp || c.owner.nodeCount == 0 || search.failedCount == maxFailedSearchCount {
 			continue
 		}
 		port, isUsable := c.sender.GetDataPort(id)
 		switch {
-		case !isUsable:
+		case !isUsable || p.anchor.route.GetTransport() == wire.TransportTLS: // Each port would cost a connection.
 			continue
 		case search.queryCount == 0:
 			search.nextQueryAt = now.Add(ownerReplyTimeout)
 		case search.queryCount <= queriesPerNode*c.owner.nodeCount:
-			search.nextQueryAt, port = now.Add(ownerQueryInterval), c.sender.AllocatePort(id)
-			if slices.Contains(c.listAddresses(true), c.owner.address) {
-				*p.addresses.SelectPort(now, port) = c.owner.address
+			if search.nextQueryAt = now.Add(ownerQueryInterval); slices.Contains(c.listAddresses(true), c.owner.address) {
+				port = c.openPort(now, index, c.owner.address, nil)
+			} else {
+				port = c.sender.AllocatePort(id)
 			}
 		default:
-			*search = ownerSearch{nextQueryAt: now.Add(search.interval), interval: min(2*search.interval, maxOwnerSearchInterval)}
+			*search = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval << search.failedCount), failedCount: search.failedCount + 1}
 			continue
 		}
 		search.queryCount++
@@ -78,7 +83,7 @@ func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool
 func (c *Core) handleOwnerReply(now media.Instant, path int, port bond.PortIndex, reply wire.Header) {
 	p := &c.paths[path]
 	if c.session != nil && reply.Session == c.session.ID() && p.isUp && p.ownerSearch.queryCount > 0 {
-		p.ownerSearch = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval), interval: minOwnerSearchInterval}
+		p.ownerSearch = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval)}
 		c.sender.TryPort(wire.PathID(path), port)
 	}
 }
@@ -92,10 +97,9 @@ func (c *Core) probeOtherNodes(now media.Instant) {
 		if !p.isUp || !isUsable {
 			continue
 		}
-		addresses, port := c.listAddresses(true), c.sender.AllocatePort(id)
-		next := slices.Index(addresses, *p.addresses.SelectPort(now, current)) + 1 + (p.nodeProbeCount+index)%max(len(addresses)-1, 1)
-		*p.addresses.SelectPort(now, port) = addresses[next%len(addresses)]
+		addresses := c.listAddresses(true)
+		next := slices.Index(addresses, c.routeFromPort(now, index, current, nil).Address) + 1 + (p.nodeProbeCount+index)%max(len(addresses)-1, 1)
 		p.nodeProbeCount++
-		c.sender.TryPort(id, port)
+		c.sender.TryPort(id, c.openPort(now, index, addresses[next%len(addresses)], nil))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/agent/route"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -16,13 +17,25 @@ const (
 	maxRebindInterval = 3200 * time.Millisecond
 )
 
+// sourcePort is where the datagrams of one source port go. Its address is empty until its first one.
+type sourcePort struct {
+	index   bond.PortIndex
+	address string
+	// route is nil without a route.Bind, and while no route to address is known.
+	route *route.Route
+}
+
 type path struct {
 	isUp  bool
 	modem *bond.Modem
-	// firstAddressIndex selects the ingest address of port 0. Consecutive ports get consecutive addresses.
+	// firstAddressIndex selects among the stream key's addresses, which may be the same for all cameras.
 	firstAddressIndex int
-	addresses         bond.PortTable[string]
-	ownerSearch       ownerSearch
+	ports             bond.PortTable[sourcePort]
+	// anchor is the port that carried data last. The ports after it get the addresses after its own.
+	anchor      sourcePort
+	ownerSearch ownerSearch
+	// routing is nil unless the driver has given the path a route.Bind.
+	routing *routing
 	// nodeProbeCount is the number of calls of probeOtherNodes.
 	nodeProbeCount int
 	// token selects the Hello that the path sends.
@@ -78,7 +91,11 @@ func (c *Core) SetPathUp(now media.Instant, path int, isUp bool) {
 }
 
 func (c *Core) notePathAlive(now media.Instant, path int, port bond.PortIndex) {
-	c.paths[path].restartRebindTimer(now)
+	p := &c.paths[path]
+	if open := p.ports.GetPort(port); open != nil && open.route != nil {
+		p.routing.search.NoteAnswer(now, open.route)
+	}
+	p.restartRebindTimer(now)
 	c.sender.NotePathAlive(now, wire.PathID(path), port)
 }
 
@@ -97,28 +114,53 @@ func (c *Core) takeHelloPath() (path int, ok bool) {
 
 // routeDatagram gives payload the source port that the sender has chosen.
 func (c *Core) routeDatagram(now media.Instant, path int, payload []byte) Datagram {
-	return c.routeFromPort(now, path, c.sender.GetPort(wire.PathID(path)), payload)
+	datagram := c.routeFromPort(now, path, c.sender.GetPort(wire.PathID(path)), payload)
+	if port, isUsable := c.sender.GetDataPort(wire.PathID(path)); isUsable && port == datagram.Port && c.session != nil {
+		c.confirmPort(now, path, sourcePort{port, datagram.Address, datagram.Route})
+	}
+	return datagram
 }
 
-// routeFromPort gives payload the ingest address of port.
+// routeFromPort gives payload the ingest address and the route of port.
 func (c *Core) routeFromPort(now media.Instant, path int, port bond.PortIndex, payload []byte) Datagram {
 	p := &c.paths[path]
-	address := p.addresses.SelectPort(now, port)
-	if *address == "" {
-		addresses := c.listAddresses(port == 0 || now < c.onlineUntil)
-		*address = addresses[(uint(p.firstAddressIndex)+uint(port))%uint(len(addresses))]
+	open := p.ports.SelectPort(now, port)
+	if open.address == "" {
+		*open = sourcePort{index: port, address: c.selectAddress(now, path, port)}
 	}
-	return Datagram{Path: path, Port: port, Address: *address, Payload: payload}
+	if open.route == nil && p.routing != nil {
+		open.route = p.routing.search.SelectRoute(open.address)
+	}
+	return Datagram{Path: path, Port: port, Address: open.address, Route: open.route, Payload: payload}
+}
+
+// selectAddress gives consecutive ports consecutive addresses. The cluster lists a camera's owner, its replica, and then
+// nodes of alternating failure domains, so the first probes of a silent path reach the replica and every domain.
+func (c *Core) selectAddress(now media.Instant, path int, port bond.PortIndex) string {
+	p, addresses := &c.paths[path], c.listAddresses(port == 0 || now < c.onlineUntil)
+	index := p.firstAddressIndex + int(port)
+	if anchorIndex := slices.Index(addresses, p.anchor.address); anchorIndex >= 0 {
+		index = anchorIndex + int(port) - int(p.anchor.index)
+	} else if len(c.spool.Metadata().Addresses) > 0 {
+		index = path + int(port)
+	}
+	return addresses[(index%len(addresses)+len(addresses))%len(addresses)]
+}
+
+// openPort returns a new port whose datagrams go to address, over selected unless that is nil.
+func (c *Core) openPort(now media.Instant, path int, address string, selected *route.Route) bond.PortIndex {
+	port := c.sender.AllocatePort(wire.PathID(path))
+	*c.paths[path].ports.SelectPort(now, port) = sourcePort{port, address, selected}
+	return port
 }
 
 // routeToAddress sends payload from the path's open port that has address, or from a new one.
 func (c *Core) routeToAddress(now media.Instant, path int, address string, payload []byte) Datagram {
 	p := &c.paths[path]
-	p.addresses.CloseExpired(now)
-	port, isOpen := p.addresses.FindPort(func(open *string) bool { return *open == address })
+	p.ports.CloseExpired(now)
+	port, isOpen := p.ports.FindPort(func(open *sourcePort) bool { return open.address == address && open.index != queryPort })
 	if !isOpen {
-		port = c.sender.AllocatePort(wire.PathID(path))
-		*p.addresses.SelectPort(now, port) = address
+		port = c.openPort(now, path, address, nil)
 	}
 	return c.routeFromPort(now, path, port, payload)
 }
@@ -139,7 +181,7 @@ func (c *Core) checkRebindTimers(now media.Instant) {
 func (c *Core) isRebindTimerRunning() bool { return c.session == nil && c.handshake.hellos != nil }
 
 func (c *Core) getRebindDeadline() media.Instant {
-	deadline := media.Never
+	deadline := c.getRoutingDeadline()
 	if c.isRebindTimerRunning() {
 		for i := range c.paths {
 			if c.paths[i].isUp {

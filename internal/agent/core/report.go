@@ -46,7 +46,9 @@ func (r *report) observeSample(sample Sample) {
 
 func (r *report) countSent(datagram Datagram) {
 	r.headerSizes[datagram.Path] = udpOverIPv4HeaderSize
-	if strings.HasPrefix(datagram.Address, "[") {
+	if datagram.Route != nil {
+		r.headerSizes[datagram.Path] = datagram.Route.CountHeaderBytes()
+	} else if strings.HasPrefix(datagram.Address, "[") {
 		r.headerSizes[datagram.Path] = udpOverIPv6HeaderSize
 	}
 	r.usage[datagram.Path].SentBytes += uint64(r.headerSizes[datagram.Path] + len(datagram.Payload))

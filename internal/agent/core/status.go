@@ -2,7 +2,6 @@ package core
 
 import (
 	"math"
-	"slices"
 	"strconv"
 	"time"
 
@@ -80,7 +79,7 @@ func (c *Core) estimateSpoolFreeMiB(ownBacklogBytes int64) uint32 {
 func (c *Core) listModems() []wire.ModemStatus {
 	modems := make([]wire.ModemStatus, len(c.paths))
 	for i := range modems {
-		modems[i] = wire.ModemStatus{Name: "modem" + strconv.Itoa(i), State: modemAbsent}
+		modems[i] = wire.ModemStatus{Name: "modem" + strconv.Itoa(i), State: modemAbsent, Transport: c.GetRoute(i).GetTransport()}
 		if i < len(c.config.PathNames) {
 			modems[i].Name = c.config.PathNames[i]
 		}
@@ -140,8 +139,5 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	if limit := notice.RateLimit; limit != nil {
 		c.sender.SetRateLimit(now, *limit)
 	}
-	if metadata := c.spool.Metadata(); len(notice.Addresses) > 0 && !slices.Equal(metadata.Addresses, notice.Addresses) {
-		metadata.Addresses = notice.Addresses
-		c.spool.SetMetadata(metadata)
-	}
+	c.saveAddresses(&notice)
 }

@@ -1,31 +1,50 @@
 package modem
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// link is the state of a network interface.
+// maxSourceAddresses limits the IPv4 addresses of an interface from which routes start.
+const maxSourceAddresses = 3
+
+// link is the state of a network interface. The zero value stands for the routing table's choice.
 type link struct {
-	index      int
-	addresses  string
-	isIPv6Only bool
+	index     int
+	addresses []netip.Addr
 	// problem says why the interface cannot carry a path, or is empty.
 	problem string
 }
 
+func (l *link) isEqual(other *link) bool {
+	return l.index == other.index && l.problem == other.problem && slices.Equal(l.addresses, other.addresses)
+}
+
+// listSources returns the source addresses of the routes to target, where the zero address is the kernel's choice.
+// The kernel's IPv4 lookup ignores rules that select a table by source address unless it is given one. It also reports no
+// error on an interface without an IPv4 address or route: it assumes that the target is on the link.
+func (l *link) listSources(target netip.Addr) []netip.Addr {
+	sources := slices.DeleteFunc(slices.Clone(l.addresses), func(ip netip.Addr) bool { return ip.Is4() != target.Is4() })
+	if l.index == 0 || target.Is6() && (len(sources) > 0 || target.IsLinkLocalUnicast()) {
+		return []netip.Addr{{}}
+	}
+	return sources[:min(len(sources), maxSourceAddresses)]
+}
+
+func (l *link) mayReach(target netip.Addr) bool { return len(l.listSources(target)) > 0 }
+
 func inspectLink(name string) link {
 	if name == "" {
-		return link{addresses: "any"}
+		return link{}
 	}
 	found, err := net.InterfaceByName(name)
 	if err != nil {
@@ -38,82 +57,33 @@ func inspectLink(name string) link {
 	if err != nil {
 		return link{problem: err.Error()}
 	}
-	var usable []string
-	isIPv6Only := true
+	var usable []netip.Addr
 	for _, address := range addresses {
-		if network, ok := address.(*net.IPNet); ok && !network.IP.IsLinkLocalUnicast() {
-			usable = append(usable, network.IP.String())
-			isIPv6Only = isIPv6Only && network.IP.To4() == nil
+		if network, err := netip.ParsePrefix(address.String()); err == nil && !network.Addr().IsLinkLocalUnicast() {
+			usable = append(usable, network.Addr())
 		}
 	}
 	if len(usable) == 0 {
 		return link{problem: "it has no IP address"}
 	}
-	return link{index: found.Index, addresses: strings.Join(usable, ","), isIPv6Only: isIPv6Only}
+	return link{index: found.Index, addresses: usable}
 }
 
-// bindToInterface returns the Control function of sockets that use only the named interface, or nil for no name.
-func bindToInterface(name string) func(network, address string, raw syscall.RawConn) error {
-	if name == "" {
-		return nil
-	}
+// configureSocket returns the Control function of sockets that have the options of setOptions, and that use only the
+// named interface unless name is empty.
+func configureSocket(name string, setOptions func(descriptor uintptr)) func(network, address string, raw syscall.RawConn) error {
 	return func(_, _ string, raw syscall.RawConn) error {
 		var bindError error
-		err := raw.Control(func(descriptor uintptr) { bindError = unix.BindToDevice(int(descriptor), name) })
+		err := raw.Control(func(descriptor uintptr) {
+			if setOptions(descriptor); name != "" {
+				bindError = unix.BindToDevice(int(descriptor), name)
+			}
+		})
 		if errors.Is(bindError, unix.EPERM) {
 			return fmt.Errorf("bind to interface %q, which needs CAP_NET_RAW before Linux 5.7: %w", name, bindError)
 		}
 		return errors.Join(err, bindError)
 	}
-}
-
-// disableFragmentation makes a packet above the path's MTU vanish, which is how the sender finds that MTU. An IPv4
-// socket refuses the second option.
-func disableFragmentation(descriptor uintptr) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
-}
-
-func enableFragmentation(descriptor uintptr) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT)
-}
-
-// writeFragmented sends one IPv4 datagram that exceeds the interface's MTU.
-func writeFragmented(connection *net.UDPConn, payload []byte, target netip.AddrPort) error {
-	raw, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	if err := raw.Control(enableFragmentation); err != nil {
-		return err
-	}
-	_, err = connection.WriteToUDPAddrPort(payload, target)
-	return errors.Join(err, raw.Control(disableFragmentation))
-}
-
-// setDSCP leaves the two ECN bits zero. An IPv4 socket refuses the second option.
-func setDSCP(descriptor uintptr, dscp uint8) {
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, int(dscp)<<2)
-	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, int(dscp)<<2)
-}
-
-// listenOnInterface opens a UDP socket, on a free port, that uses only the named interface.
-func listenOnInterface(ctx context.Context, name string, dscp uint8) (*net.UDPConn, error) {
-	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		err := raw.Control(func(descriptor uintptr) {
-			disableFragmentation(descriptor)
-			setDSCP(descriptor, dscp)
-		})
-		if err == nil && name != "" {
-			err = bindToInterface(name)(network, address, raw)
-		}
-		return err
-	}}
-	connection, err := config.ListenPacket(ctx, "udp", ":0")
-	if err != nil {
-		return nil, err
-	}
-	return connection.(*net.UDPConn), nil
 }
 
 // hasStrictReversePathFilter reports whether the kernel drops replies that arrive on the interface

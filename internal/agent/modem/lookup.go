@@ -12,11 +12,9 @@ import (
 )
 
 const (
-	lookupTimeout = 30 * time.Second
-	// systemLookupDelay is how long the name servers that the interface reaches have before the system's resolver is asked.
-	systemLookupDelay = 500 * time.Millisecond
-	maxNameServers    = 16
-	dnsPort           = 53
+	lookupTimeout  = 30 * time.Second
+	maxNameServers = 16
+	dnsPort        = 53
 )
 
 // nameServerFiles are resolv.conf, and the files in which local stub resolvers list their upstream servers.
@@ -27,73 +25,69 @@ var nameServerFiles = []string{
 	"/run/dnsmasq/resolv.conf",
 }
 
-// lookUpHost asks every known name server at once through the interface, because the default route may use
-// a dead modem, and a carrier's servers answer only its own. The first answer wins.
-func lookUpHost(ctx context.Context, interfaceName, host string) ([]netip.Addr, error) {
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-
-	type answer struct {
-		ips []netip.Addr
-		err error
-	}
-	resolvers := listInterfaceResolvers(interfaceName)
-	answers := make(chan answer, len(resolvers)+1)
-	startLookup := func(resolver *net.Resolver, delay time.Duration) {
-		goroutines.Go(func() {
-			select {
-			case <-time.After(delay):
-				ips, err := resolver.LookupNetIP(ctx, "ip", host)
-				answers <- answer{ips, err}
-			case <-ctx.Done():
-				answers <- answer{err: ctx.Err()}
-			}
-		})
-	}
-	var systemDelay time.Duration
-	for _, resolver := range resolvers {
-		startLookup(resolver, 0)
-		systemDelay = systemLookupDelay
-	}
-	startLookup(net.DefaultResolver, systemDelay)
-
-	var latest answer
-	for range cap(answers) {
-		if latest = <-answers; latest.err == nil {
-			break
-		}
-	}
-	return latest.ips, latest.err
+// nameServers looks up names for one interface.
+type nameServers struct {
+	interfaceName string
+	// running has each query that waits for its answer, so that a dead server does not collect them.
+	running sync.Map
 }
 
-// listInterfaceResolvers returns one resolver for each name server, bound to the interface.
-func listInterfaceResolvers(interfaceName string) (resolvers []*net.Resolver) {
-	if interfaceName == "" {
-		return nil
+type query struct {
+	host, network string
+	// server is zero for the system's resolver.
+	server netip.Addr
+}
+
+// lookUpHost asks every known name server at once through the interface, because the default route may use a dead modem,
+// and a carrier's servers answer only its own. It also asks the system's resolver. Each IP version has its own query.
+func (n *nameServers) lookUpHost(ctx context.Context, host string, report func([]netip.Addr, error)) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	for _, server := range append(listNameServers(), netip.Addr{}) {
+		for _, network := range []string{"ip4", "ip6"} {
+			key := query{host, network, server}
+			if _, isRunning := n.running.LoadOrStore(key, true); isRunning {
+				continue
+			}
+			goroutines.Go(func() {
+				defer n.running.Delete(key)
+				report(n.newResolver(server).LookupNetIP(ctx, network, host))
+			})
+		}
 	}
-	var servers []netip.Addr
+}
+
+// newResolver returns a resolver that asks server through the interface, or the system's for the zero address.
+func (n *nameServers) newResolver(server netip.Addr) *net.Resolver {
+	if !server.IsValid() {
+		return net.DefaultResolver
+	}
+	dial := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		dialer, current := net.Dialer{Control: configureSocket(n.interfaceName, func(uintptr) {})}, inspectLink(n.interfaceName)
+		if sources := current.listSources(server); len(sources) > 0 && sources[0].IsValid() {
+			if dialer.LocalAddr = (&net.UDPAddr{IP: sources[0].AsSlice()}); network == "tcp" {
+				dialer.LocalAddr = &net.TCPAddr{IP: sources[0].AsSlice()}
+			}
+		}
+		connection, err := dialer.DialContext(ctx, network, netip.AddrPortFrom(server, dnsPort).String())
+		if err == nil {
+			// The resolver itself would keep waiting for a dead server.
+			context.AfterFunc(ctx, func() { connection.Close() })
+		}
+		return connection, err
+	}
+	return &net.Resolver{PreferGo: true, Dial: dial}
+}
+
+func listNameServers() (servers []netip.Addr) {
 	for _, file := range nameServerFiles {
 		if text, err := os.ReadFile(file); err == nil {
 			servers = appendNameServers(servers, string(text))
 		}
 	}
-	dialer := net.Dialer{Control: bindToInterface(interfaceName)}
-	for _, server := range servers {
-		resolvers = append(resolvers, &net.Resolver{
-			PreferGo: true,
-			Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
-				connection, err := dialer.DialContext(ctx, network, netip.AddrPortFrom(server, dnsPort).String())
-				if err == nil {
-					// The resolver itself would keep waiting for a dead server after another has answered.
-					context.AfterFunc(ctx, func() { connection.Close() })
-				}
-				return connection, err
-			},
-		})
-	}
-	return resolvers
+	return servers
 }
 
 // appendNameServers appends the remote servers in text, which has the format of resolv.conf, that servers lacks.

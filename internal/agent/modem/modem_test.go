@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"testing"
@@ -14,11 +15,32 @@ import (
 	"go.uber.org/goleak"
 	"golang.org/x/sys/unix"
 
+	"example.com/fieldcam/internal/agent/route"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/wire"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// newTestModem returns a Modem whose link follows the routing table.
+func newTestModem(config Config) *Modem {
+	config.OnLinkChange, config.OnNewRoutes, config.Logger = func(bool) {}, func() {}, slog.New(slog.DiscardHandler)
+	modem := New(config)
+	modem.checkLink()
+	return modem
+}
+
+func startModem(t *testing.T, config Config) *Modem {
+	modem := newTestModem(config)
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { modem.Run(t.Context()) })
+	t.Cleanup(goroutine.Wait)
+	return modem
+}
+
+func newUDPRoute(node net.PacketConn, class route.Class) *route.Route {
+	return &route.Route{Class: class, Target: netip.MustParseAddrPort(node.LocalAddr().String())}
+}
 
 func TestEachPortIndexKeepsItsSocketAndReceives(t *testing.T) {
 	node, err := net.ListenPacket("udp", "127.0.0.1:0")
@@ -27,14 +49,11 @@ func TestEachPortIndexKeepsItsSocketAndReceives(t *testing.T) {
 	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
 	received := make(chan string, 1)
 	onDatagram := func(port bond.PortIndex, data []byte) { received <- fmt.Sprintf("%s on port %d", data, port) }
-	modem := New(Config{OnDatagram: onDatagram, OnLinkChange: func(bool) {}, Logger: slog.New(slog.DiscardHandler)})
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() { modem.Run(t.Context()) })
-	t.Cleanup(goroutine.Wait)
+	modem := startModem(t, Config{OnDatagram: onDatagram})
 
 	var sources [3]net.Addr
 	for i, port := range []bond.PortIndex{0, 1, 0} {
-		modem.Send(port, node.LocalAddr().String(), []byte("probe"))
+		modem.Send(port, newUDPRoute(node, route.ClassUDP), []byte("probe"))
 		_, sources[i], err = node.ReadFrom(make([]byte, 16))
 		require.NoError(t, err)
 	}
@@ -46,7 +65,7 @@ func TestEachPortIndexKeepsItsSocketAndReceives(t *testing.T) {
 	assert.Equal(t, "late ack on port 1", <-received)
 }
 
-func TestDatagramsCarryTheDSCP(t *testing.T) {
+func TestOnlyTheFirstClassCarriesTheDSCP(t *testing.T) {
 	node, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer node.Close()
@@ -56,18 +75,17 @@ func TestDatagramsCarryTheDSCP(t *testing.T) {
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_RECVTOS, 1))
 	}))
-	modem := New(Config{DSCP: 34, OnLinkChange: func(bool) {}, Logger: slog.New(slog.DiscardHandler)})
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() { modem.Run(t.Context()) })
-	t.Cleanup(goroutine.Wait)
+	modem := startModem(t, Config{DSCP: 34})
 
-	modem.Send(0, node.LocalAddr().String(), []byte("probe"))
-	control := make([]byte, 64)
-	_, size, _, _, err := node.ReadMsgUDP(make([]byte, 16), control)
-	require.NoError(t, err)
-	_, typeOfService, _, err := unix.ParseOneSocketControlMessage(control[:size])
-	require.NoError(t, err)
-	assert.Equal(t, []byte{0x88}, typeOfService)
+	for class, expected := range map[route.Class]byte{route.ClassUDP: 0x88, route.ClassUnmarkedUDP: 0} {
+		modem.Send(0, newUDPRoute(node, class), []byte("probe"))
+		control := make([]byte, 64)
+		_, size, _, _, err := node.ReadMsgUDP(make([]byte, 16), control)
+		require.NoError(t, err)
+		_, typeOfService, _, err := unix.ParseOneSocketControlMessage(control[:size])
+		require.NoError(t, err)
+		assert.Equal(t, []byte{expected}, typeOfService)
+	}
 }
 
 func TestOnlyDatagramsThatNeedNoProbeAreFragmented(t *testing.T) {
@@ -89,10 +107,10 @@ func TestOnlyDatagramsThatNeedNoProbeAreFragmented(t *testing.T) {
 	defer node.Close()
 	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
 
-	modem := New(Config{OnLinkChange: func(bool) {}, Logger: slog.New(slog.DiscardHandler)})
+	modem, source := newTestModem(Config{}), &port{ctx: t.Context()}
 	t.Cleanup(modem.goroutines.Wait)
 	for _, size := range []int{wire.BaseDatagramSize + 1, wire.BaseDatagramSize, wire.MaxDatagramSize, 1} {
-		require.NoError(t, modem.sendDatagram(t.Context(), request{0, node.LocalAddr().String(), make([]byte, size)}))
+		require.NoError(t, modem.sendDatagram(request{port: source, route: newUDPRoute(node, route.ClassUDP), payload: make([]byte, size)}))
 	}
 	for _, expectedSize := range []int{wire.BaseDatagramSize, 1} {
 		size, _, err := node.ReadFrom(make([]byte, wire.MaxDatagramSize))

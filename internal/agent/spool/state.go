@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 // The state is kept in two identical files:
@@ -41,7 +42,8 @@ type Metadata struct {
 	// HighestEpoch is the highest epoch that the agent has accepted.
 	HighestEpoch media.Epoch `cbor:"1,keyasint"`
 	// Addresses are the ingest addresses that the cluster last announced.
-	Addresses []string `cbor:"2,keyasint"`
+	Addresses    []string          `cbor:"2,keyasint"`
+	Alternatives wire.Alternatives `cbor:"20,keyasint,omitempty"`
 	// ClusterTime is when WallClockOffset was measured, or zero if it never was.
 	ClusterTime media.Timestamp `cbor:"3,keyasint"`
 	// WallClockOffset is cluster time minus the camera's wall clock.

@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -148,7 +147,7 @@ func (c *camera) grantAttempt(a *attempt, t negotiatedParameters) {
 		OwnerNode:    uint16(s.self.Node),
 		OwnerProcess: uint64(s.self.Process),
 		OwnerAddress: s.config.OwnAddress,
-		NodeCount:    uint8(min(len(s.nodes)+1, math.MaxUint8)),
+		NodeCount:    s.countSearchedNodes(),
 	}
 	welcome.AllowsLargePackets = true
 	welcome.SetResumeAfter(t.grant.LastLive)

@@ -48,6 +48,8 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	handler := s.chooseHandler(e)
 	isUnfitEdge := s.isPartitioned || handler != s.self.Node && s.health.Degraded
 	switch {
+	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
+		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header))
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))

@@ -61,7 +61,9 @@ type Config struct {
 	UploadDirective func(media.CameraID) wire.UploadDirective
 	// OwnAddress is this node's ingest address.
 	OwnAddress string
-	Logger     *slog.Logger
+	// AddressBook may be nil.
+	AddressBook AddressBook
+	Logger      *slog.Logger
 }
 
 // Group is the shards of one process. Its methods are safe for concurrent use and do not block. Their input

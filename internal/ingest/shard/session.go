@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
@@ -118,10 +117,7 @@ func (s *session) sendNotice(notice wire.Notice) {
 	if s.isDirectiveOutdated() {
 		notice.Upload = &s.directive
 	}
-	for len(notice.Addresses) > 0 && len(notice.Encode()) > codec.MaxMessageSize {
-		notice.Addresses = notice.Addresses[:len(notice.Addresses)-1]
-	}
-	s.receiver.SendMessage(notice.Encode())
+	s.receiver.SendMessage(s.camera.shard.encodeNotice(notice))
 	s.camera.scheduleTimers()
 }
 
