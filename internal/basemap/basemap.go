@@ -19,6 +19,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/envproxy"
 )
 
 const (
@@ -39,7 +40,9 @@ type Service struct {
 
 // New takes an XYZ template and the URL of a Nominatim search. Either may be empty.
 func New(tileURL, geocoderURL string) *Service {
-	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{
+		Proxy: envproxy.FindProxy, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
+	}
 	return &Service{tileURL, geocoderURL, &http.Client{Transport: transport, Timeout: requestTimeout}}
 }
 

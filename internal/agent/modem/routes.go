@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"example.com/fieldcam/internal/agent/route"
+	"example.com/fieldcam/internal/envproxy"
 )
 
 // routeLister builds one result of ListRoutes.
@@ -58,7 +59,7 @@ func (l *routeLister) listNodeRoutes(node route.Node) (udp, tls []route.Route) {
 			continue
 		}
 		tls = l.appendRoutes(tls, route.Route{Node: node.Address, Class: route.ClassTLS, URL: address}, formatHostAndPort(base))
-		if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: base}); proxy != nil {
+		if proxy, _ := envproxy.FindProxy(&http.Request{URL: base}); proxy != nil {
 			tls = l.appendRoutes(tls, route.Route{Node: node.Address, Class: route.ClassProxy, URL: address}, formatHostAndPort(proxy))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/route"
+	"example.com/fieldcam/internal/envproxy"
 	"example.com/fieldcam/internal/wait"
 	"example.com/fieldcam/internal/wire"
 )
@@ -85,7 +86,7 @@ func (m *Modem) dialTunnel(ctx context.Context, via *route.Route) (*websocket.Co
 	}
 	defer transport.CloseIdleConnections()
 	if via.Class == route.ClassProxy {
-		transport.Proxy = http.ProxyFromEnvironment
+		transport.Proxy = envproxy.FindProxy
 	}
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	//nolint:bodyclose // Dial owns the body.
