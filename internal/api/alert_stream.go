@@ -11,15 +11,16 @@ import (
 	"example.com/fieldcam/internal/audit"
 )
 
-// streamAlerts writes one client.AlertUpdate per line. Without a quorum, only a reader that has declared that it
+// streamAlerts writes one client.AlertUpdate per line. Without a quorum or an index node, only a reader that has declared that it
 // reads the mark gets heartbeats. Any other gets one line, which still serves the survivors of a failure, and then tries the next node.
 func (s *Server) streamAlerts(c *call) error {
-	if err := s.catchUpMarkers(c.ctx); err != nil {
+	if err := s.Audit.RefreshOpenAlerts(c.ctx); err != nil {
 		return err
 	}
 	encoder, readsMark := json.NewEncoder(streamWriter{c}), c.readAcceptParameter("quorum") == "optional"
 	for shown := (alertSet{}); ; {
-		lacksQuorum := s.lacksQuorum()
+		view := s.Audit.GetOpenAlerts()
+		lacksQuorum := s.lacksQuorum() || view.IsLocal
 		switch {
 		case readsMark:
 		case s.isIsolated():
@@ -27,7 +28,7 @@ func (s *Server) streamAlerts(c *call) error {
 		case lacksQuorum && c.response.status != 0:
 			return errNoQuorum
 		}
-		alerts, changed, err := s.listVisibleAlerts(c)
+		alerts, err := s.listVisibleAlerts(c, view.Alerts)
 		if err != nil {
 			return err
 		}
@@ -37,7 +38,7 @@ func (s *Server) streamAlerts(c *call) error {
 			return err
 		}
 		select {
-		case <-changed:
+		case <-view.Changed:
 		case <-time.After(client.AlertHeartbeatInterval):
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)
@@ -45,16 +46,15 @@ func (s *Server) streamAlerts(c *call) error {
 	}
 }
 
-func (s *Server) listVisibleAlerts(c *call) (visible []*audit.Event, changed <-chan struct{}, err error) {
+func (s *Server) listVisibleAlerts(c *call, alerts []*audit.Event) (visible []*audit.Event, err error) {
 	principal, err := s.refreshPrincipal(c.principal)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	alerts, changed, err := s.Audit.OpenAlerts()
 	for _, alert := range alerts {
 		if camera := s.Fleet.GetCamera(alert.Camera); camera != nil && principal.CoversGroup(camera.Group) {
 			visible = append(visible, alert)
 		}
 	}
-	return visible, changed, err
+	return visible, nil
 }

@@ -130,7 +130,9 @@ func (c *call) waitForAudit() {
 func (c *call) requireAudit(events ...audit.Event) error {
 	s, err := c.server, c.commitEvents(events...)
 	hasSingleCopy := c.response.Header().Get(client.SingleCopyHeader) != ""
-	c.response.Header().Del(client.SingleCopyHeader) // Neither is repeated on another node after a success.
+	// Neither is repeated on another node after a success.
+	c.response.Header().Del(client.SingleCopyHeader)
+	c.response.Header().Del(client.NoQuorumHeader)
 	if hasSingleCopy && s.HasQuorum() && s.lacksMostVoters() && s.Store.Sync(c.ctx) == nil {
 		return apierror.Errorf(apierror.Unavailable, "store the event: the other nodes are running, but their mesh ports are unreachable")
 	}

@@ -44,7 +44,7 @@ func (s *Server) prepareAuditSearch(c *call) (query audit.Query, unreachableNode
 	if c.query.err != nil {
 		return query, nil, c.query.err
 	}
-	if unreachableNodes, err = s.catchUpAudit(c.ctx); err == nil && cameraName != "" {
+	if unreachableNodes, err = s.catchUpAudit(c.ctx, audit.Recorded); err == nil && cameraName != "" {
 		query.Cameras, err = s.findAuditedCameras(c, cameraName)
 	}
 	if err == nil && query.Actor != "" {
@@ -134,7 +134,7 @@ func (s *Server) exportAudit(c *call) error {
 }
 
 // catchUpAudit is audit.Log.WaitUntilCaughtUp with node names.
-func (s *Server) catchUpAudit(ctx context.Context) (unreachableNodes []string, err error) {
-	ids, err := s.Audit.WaitUntilCaughtUp(ctx)
-	return s.listNodeNames(ids), err
+func (s *Server) catchUpAudit(ctx context.Context, freshness audit.Freshness) (unreachableNodes []string, err error) {
+	coverage, err := s.Audit.WaitUntilCaughtUp(ctx, freshness)
+	return s.listNodeNames(coverage.Unreachable), err
 }

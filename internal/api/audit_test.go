@@ -14,10 +14,13 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/index/indextest"
+	"example.com/fieldcam/internal/media"
 )
 
-func runAuditLog(t *testing.T, peers audit.Peers) *audit.Log {
-	log, err := audit.Open(audit.Config{Directories: []string{"/audit"}, FS: vfs.NewMem(), Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
+func runAuditLog(t *testing.T, service *index.Service) *audit.Log {
+	log, err := audit.Open(audit.Config{Directories: []string{"/audit"}, FS: vfs.NewMem(), Index: service, Now: func() media.Timestamp { return 0 }, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	var writer sync.WaitGroup
 	t.Cleanup(writer.Wait)
@@ -31,7 +34,8 @@ func TestDownloadWithOneCopyOfItsEventIsRefusedOnlyIfOtherVotersRun(t *testing.T
 	nodes := control.NewNodeTable(store, slog.New(slog.DiscardHandler), nil)
 	defer nodes.Close()
 	// HasQuorum stays true for some seconds after the other voters have failed.
-	s := &Server{Config: Config{Audit: runAuditLog(t, peers), Mesh: peers, Store: store, Nodes: nodes, HasQuorum: func() bool { return true }}}
+	service := indextest.StartService(t, peers)
+	s := &Server{Config: Config{Audit: runAuditLog(t, service), Index: service, Mesh: peers, Store: store, Nodes: nodes, HasQuorum: func() bool { return true }}}
 	require.NoError(t, s.Audit.CommitEvents(t.Context(), audit.Event{Time: 1, Action: exportAction}))
 	c := &call{server: s, ctx: t.Context(), response: &responseWriter{ResponseWriter: httptest.NewRecorder()}}
 	require.NoError(t, c.requireAudit(), "the only voter")

@@ -96,11 +96,9 @@ func (s *Server) addEventOnce(c *call, request client.NewEvent, event audit.Even
 	defer release()
 	ctx, cancel := context.WithTimeout(c.ctx, keyLookupTimeout)
 	defer cancel()
-	_, _ = s.Audit.WaitUntilCaughtUp(ctx) // An incomplete copy can only miss a conflict.
-	stored, err := s.Audit.FindMarkers(event.Camera, event.Marker.Number&^contentMask, event.Marker.Number|contentMask)
+	// An incomplete or missing answer can only miss a conflict, and a repeated event adds no further marker.
+	stored, _ := s.findMarkers(ctx, audit.BestEffort, event.Camera, event.Marker.Number&^contentMask, event.Marker.Number|contentMask)
 	switch {
-	case err != nil:
-		return client.Event{}, err
 	case len(stored) == 0 && first.Number != event.Marker.Number:
 		return client.Event{}, apierror.Errorf(apierror.Conflict, "idempotency_key %.80q is in use by a request with another text or time",
 			request.IdempotencyKey)

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 )
 
 // pausedPeerMesh is one of three nodes that all count as reachable. Requests to paused time out, and the others never do.
@@ -31,6 +32,8 @@ func (m pausedPeerMesh) Peers() (peers []mesh.PeerState) {
 	return peers
 }
 
+func (pausedPeerMesh) IsReachable(mesh.NodeID) bool { return true }
+
 func (m pausedPeerMesh) SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
 	if node == m.paused {
 		<-ctx.Done()
@@ -47,7 +50,7 @@ func TestNodesAgreeOnAnIdempotencyKeyWhileItsCommitFails(t *testing.T) {
 		store.SetQuorum(false)
 		var servers []*Server
 		for _, node := range slices.Delete(slices.Clone(meshes), int(paused), int(paused)+1) {
-			log := runAuditLog(t, pausedPeerMesh{node, meshes, paused + 1})
+			log := runAuditLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, paused + 1}))
 			servers = append(servers, &Server{Config: Config{Audit: log, Store: store, HasQuorum: func() bool { return true }}})
 		}
 		for index, s := range servers {

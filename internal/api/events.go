@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
@@ -15,7 +17,7 @@ import (
 const maxListedEvents = 10_000
 
 // commitEvents fails unless events, and all that this node recorded before them, reach a disk. It marks the
-// response unless they also reach a second one.
+// response unless they also reach a second one, and can reach an index node.
 func (c *call) commitEvents(events ...audit.Event) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
 	defer cancel()
@@ -24,6 +26,9 @@ func (c *call) commitEvents(events ...audit.Event) error {
 	}
 	if !c.server.Audit.WaitForSecondCopy(ctx) {
 		c.response.Header().Set(client.SingleCopyHeader, "true")
+	}
+	if !c.server.Index.ReachesIndexNode() {
+		c.markLocalAnswer()
 	}
 	return nil
 }
@@ -34,21 +39,28 @@ func (s *Server) listEvents(c *call) (client.EventList, error) {
 	if err != nil {
 		return client.EventList{}, err
 	}
-	unreachableNodes, err := s.catchUpAudit(c.ctx)
+	query := audit.MarkerQuery{Cameras: []media.CameraID{camera.ID}, Period: period, Limit: maxListedEvents + 1}
+	markers, coverage, err := s.Audit.FetchMarkers(c.ctx, audit.Confirmed, query)
 	if err != nil {
 		return client.EventList{}, err
 	}
-	markers, err := s.Audit.ListMarkers(camera.ID, period, maxListedEvents+1)
-	events := convertSlice(selectPage(markers, 0, maxListedEvents), describeMarker)
-	return client.EventList{Events: events, Truncated: len(markers) > maxListedEvents, UnreachableNodes: unreachableNodes}, err
+	if coverage.IsLocal {
+		c.markLocalAnswer()
+	}
+	return client.EventList{
+		Events:           convertSlice(selectPage(markers[0], 0, maxListedEvents), describeMarker),
+		Truncated:        len(markers[0]) > maxListedEvents,
+		UnreachableNodes: s.listNodeNames(coverage.Unreachable),
+	}, nil
 }
 
-// catchUpMarkers fails on a node whose copy of the log is being refilled. Concurrent callers share one check.
-func (s *Server) catchUpMarkers(ctx context.Context) error {
-	return runSharedCheck(&s.catchUpGroup, func() error {
-		_, err := s.Audit.WaitUntilCaughtUp(context.WithoutCancel(ctx))
-		return err
-	})
+// findMarkers returns the markers of camera whose numbers are in [firstNumber, lastNumber].
+func (s *Server) findMarkers(
+	ctx context.Context, freshness audit.Freshness, camera media.CameraID, firstNumber, lastNumber uint64,
+) ([]audit.Marker, error) {
+	query := audit.MarkerQuery{Cameras: []media.CameraID{camera}, FirstNumber: firstNumber, LastNumber: lastNumber}
+	markers, _, err := s.Audit.FetchMarkers(ctx, freshness, query)
+	return slices.Concat(markers...), err
 }
 
 func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
@@ -72,14 +84,18 @@ func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
 	return noContent{}, c.commitEvents(event)
 }
 
-// findAlert waits for the peers only if this node lacks the alert, so that a hung peer delays no acknowledgement.
+// findAlert waits at most keyLookupTimeout for an alert that is open here, so that a hung node delays no acknowledgement.
 func (s *Server) findAlert(ctx context.Context, camera *fleet.Camera, id string) (audit.Marker, error) {
 	number, _ := strconv.ParseUint(id, 16, 64) // An invalid ID is not found.
-	markers, err := s.Audit.FindMarkers(camera.ID, number, number)
-	if err == nil && len(markers) == 0 {
-		if _, err = s.Audit.WaitUntilCaughtUp(ctx); err == nil {
-			markers, err = s.Audit.FindMarkers(camera.ID, number, number)
+	lookup, cancel := context.WithTimeout(ctx, keyLookupTimeout)
+	defer cancel()
+	// The subscription may not yet show the acknowledgement of a request that is being repeated.
+	markers, err := s.findMarkers(lookup, audit.Stored, camera.ID, number, number)
+	if len(markers) == 0 {
+		if open := s.Audit.FindOpenAlert(camera.ID, number); open != nil {
+			return audit.Marker{Added: *open}, nil
 		}
+		markers, err = s.findMarkers(ctx, audit.Recorded, camera.ID, number, number)
 	}
 	if err != nil {
 		return audit.Marker{}, err
@@ -112,4 +128,15 @@ func describeMarker(marker audit.Marker) client.Event {
 		event.AcknowledgedBy, event.AcknowledgedAt = marker.Acknowledged.Actor, marker.Acknowledged.Time
 	}
 	return event
+}
+
+// mayLackEvents reports whether an answer with coverage may lack an event that was confirmed without a mark. Such an
+// event is on two nodes, which are in two failure domains if the cluster has two.
+func (s *Server) mayLackEvents(coverage audit.Coverage) bool {
+	nodes := s.Nodes.List()
+	absent := control.FilterNodes(nodes, func(node control.NodeInfo) bool { return slices.Contains(coverage.Unreachable, node.ID) })
+	if len(absent) > 0 && (coverage.IsLocal || s.lacksQuorum()) {
+		return true
+	}
+	return len(control.ListDomains(absent)) > 1 || (len(absent) > 1 && len(control.ListDomains(nodes)) == 1)
 }

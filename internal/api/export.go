@@ -117,11 +117,15 @@ func (s *Server) checkExport(c *call) (estimatedBytes int64, err error) {
 }
 
 func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {
-	if plan.UnreachableNodes, err = s.catchUpAudit(c.ctx); err != nil {
+	query := audit.MarkerQuery{Period: plan.Range, Limit: maxExportEvents + 1}
+	for _, camera := range plan.Cameras {
+		query.Cameras = append(query.Cameras, camera.ID)
+	}
+	markersByCamera, coverage, err := s.Audit.FetchMarkers(c.ctx, audit.Recorded, query)
+	if err != nil {
 		return err
 	}
-	// An event that was confirmed without a mark is on two nodes.
-	plan.MayLackEvents = len(plan.UnreachableNodes) > 1 || (len(plan.UnreachableNodes) > 0 && s.lacksQuorum())
+	plan.UnreachableNodes, plan.MayLackEvents = s.listNodeNames(coverage.Unreachable), s.mayLackEvents(coverage)
 	renamings, err := s.readRenamings(c.ctx, plan.Range.Start)
 	if err != nil {
 		return err
@@ -129,10 +133,7 @@ func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {
 	remainingCount := maxExportEvents
 	for i, camera := range plan.Cameras {
 		plan.Cameras[i].FormerNames = renamings.listFormerNames(camera.ID, camera.Name, plan.Range.Start)
-		markers, err := s.Audit.ListMarkers(camera.ID, plan.Range, remainingCount+1)
-		if err != nil {
-			return err
-		}
+		markers := markersByCamera[i]
 		if remainingCount -= len(markers); remainingCount < 0 {
 			return apierror.Errorf(apierror.Invalid, "the export has more than %d alerts and bookmarks; export a shorter period", maxExportEvents)
 		}

@@ -20,10 +20,13 @@ type renaming struct {
 // renamingsByCamera has each camera's renamings, newest first.
 type renamingsByCamera map[media.CameraID][]renaming
 
-// readRenamings reads the renamings from start on out of this node's audit log.
+// readRenamings reads the renamings from start on out of the audit log.
 func (s *Server) readRenamings(ctx context.Context, start media.Timestamp) (renamingsByCamera, error) {
-	renamings := renamingsByCamera{}
-	for event, err := range s.Audit.Search(ctx, audit.Query{Action: "camera.update", Period: media.TimeRange{Start: start}}) {
+	renamings, search := renamingsByCamera{}, s.Audit.FetchEvents
+	if !s.Index.ReachesIndexNode() {
+		search = s.Audit.Search
+	}
+	for event, err := range search(ctx, audit.Query{Action: "camera.update", Period: media.TimeRange{Start: start}, SkipsEarlierViewings: true}) {
 		if err != nil {
 			return renamings, err
 		}

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -52,7 +53,7 @@ type forwardedResponse struct {
 type forwardedKey struct{}
 
 // serveOnIndexNode makes an index node run the handler of e, which must be repeatable: after status 503 the next index
-// node runs it. If this node reaches none, it runs the handler itself, which must then mark its answer.
+// node runs it. If this node reaches none, it runs the handler itself, and marks the answer.
 func serveOnIndexNode(e endpoint) endpoint {
 	handle := e.handle
 	e.handle = func(c *call) error {
@@ -76,6 +77,7 @@ func serveOnIndexNode(e endpoint) endpoint {
 		case err == nil:
 			return result
 		case errors.Is(err, index.ErrNoIndexNode) && !service.ReachesIndexNode():
+			c.markLocalAnswer()
 			return handle(c)
 		default:
 			return err
@@ -180,3 +182,6 @@ func (w *forwardedWriter) Write(data []byte) (int, error) {
 
 // Unwrap gives http.ResponseController access to the connection.
 func (w *forwardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// markLocalAnswer says that no index node is reachable. Clients treat that as a lost quorum: they prefer another node's answer.
+func (c *call) markLocalAnswer() { c.response.Header().Set(client.NoQuorumHeader, "true") }

@@ -63,7 +63,7 @@ func (s *Server) searchIncidentLog(c *call) (client.IncidentPage, error) {
 	if err != nil {
 		return client.IncidentPage{}, err
 	}
-	unreachableNodes, err := s.catchUpAudit(c.ctx)
+	unreachableNodes, err := s.catchUpAudit(c.ctx, audit.Confirmed)
 	if err != nil {
 		return client.IncidentPage{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 )
 
 // Each of two nodes counts the other as reachable, but its request to it times out, and its commit fails.
@@ -18,7 +19,7 @@ func TestKnownIssueNodesAgreeOnAnIdempotencyKeyIfEveryClaimTimesOut(t *testing.T
 	store.SetQuorum(false)
 	var servers []*Server
 	for index, node := range meshes {
-		log := runAuditLog(t, pausedPeerMesh{node, meshes, meshes[1-index].Self().Node})
+		log := runAuditLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, meshes[1-index].Self().Node}))
 		servers = append(servers, &Server{Config: Config{Audit: log, Store: store, HasQuorum: func() bool { return true }}})
 	}
 	for index, s := range servers {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/recording"
@@ -123,7 +124,7 @@ func (s *Server) collectEvents(ctx context.Context, node control.NodeInfo) bool 
 		s.Audit.WaitUntilDurable(ctx)
 		return slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
 	}
-	if unreachable, err := s.Audit.WaitUntilCaughtUp(ctx); err == nil && !slices.Contains(unreachable, node.ID) {
+	if coverage, err := s.Audit.CollectEvents(ctx, audit.Recorded); err == nil && !coverage.IsLocal && !slices.Contains(coverage.Unreachable, node.ID) {
 		return true
 	}
 	if slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Member.Node == node.ID && peer.WentSilent }) {

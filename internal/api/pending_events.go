@@ -56,25 +56,26 @@ func (s *Server) auditPendingCommits(ctx context.Context) {
 	}
 }
 
-// shouldAudit selects the commits of this node's finished requests. The first running node also takes those of absent nodes.
+// shouldAudit selects the commits of this node's finished requests. The first running index node also takes those of absent nodes.
 func (s *Server) shouldAudit(commit pendingCommit) bool {
-	self, peers := s.Mesh.Self().Node, s.Mesh.Peers()
+	self, isReachable := s.Index.Self(), s.Index.GetMesh().IsReachable
 	if commit.Node == self {
 		_, isRunning := s.runningChanges.Load(commit.Change)
 		return !isRunning
 	}
-	return !mesh.IsReachedByPeer(peers, commit.Node) && !slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
-		return peer.Reachable && (peer.Member.Node == commit.Node || peer.Member.Node < self)
-	})
+	indexNodes := s.Index.ListIndexNodes()
+	first := slices.IndexFunc(indexNodes, isReachable)
+	return first >= 0 && indexNodes[first] == self && !isReachable(commit.Node) && !mesh.IsReachedByPeer(s.Mesh.Peers(), commit.Node)
 }
 
 func (s *Server) auditCommits(ctx context.Context, rows []control.Row[pendingCommit]) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	if err := s.Audit.CommitEvents(ctx); err != nil { // A search does not find queued events.
-		return err
+	freshness := audit.Confirmed
+	if slices.ContainsFunc(rows, func(row control.Row[pendingCommit]) bool { return row.Value.Node != s.Index.Self() }) {
+		freshness = audit.Recorded
 	}
-	if _, err := s.Audit.WaitUntilCaughtUp(ctx); err != nil {
+	if _, err := s.Audit.CollectEvents(ctx, freshness); err != nil {
 		return err
 	}
 	var deletions []control.Op
@@ -98,14 +99,14 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 		action string
 	}
 	event, isRecorded := commit.Caller, map[eventKey]bool{}
-	for stored, err := range s.Audit.Search(ctx, audit.Query{Period: media.TimeRange{End: event.Time + 1}, Actor: event.Actor}) {
+	query := audit.Query{
+		Period: media.TimeRange{Start: event.Time, End: event.Time + 1}, SkipsEarlierViewings: true, Actor: event.Actor, Node: event.Node,
+	}
+	for stored, err := range s.Audit.FetchEvents(ctx, query) {
 		if err != nil {
 			return err
 		}
-		if stored.Time < event.Time {
-			break
-		}
-		if stored.Node == event.Node && keysByAction[stored.Action] != "" {
+		if keysByAction[stored.Action] != "" {
 			key := eventKey{camera: stored.Camera}
 			if stored.IsRecovered() {
 				key.action = stored.Action

@@ -8,10 +8,11 @@ import (
 
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 )
 
 func TestEachCommitOfAnInterruptedDeletionIsAuditedOnce(t *testing.T) {
-	log, ctx := runAuditLog(t, meshtest.New(t, 1).Meshes[0]), t.Context()
+	log, ctx := runAuditLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
 	s := &Server{Config: Config{Audit: log}}
 	for _, action := range []string{"camera.revoke", "camera.delete", "camera.delete"} {
 		events := []pendingEvent{{Action: action, Cameras: []pendingCamera{{ID: 1}}}}
@@ -24,7 +25,7 @@ func TestEachCommitOfAnInterruptedDeletionIsAuditedOnce(t *testing.T) {
 }
 
 func TestSearchOmitsRecoveredEventsThatRepeatAnotherEvent(t *testing.T) {
-	log, ctx := runAuditLog(t, meshtest.New(t, 1).Meshes[0]), t.Context()
+	log, ctx := runAuditLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
 	original := audit.Event{Time: 1, Node: "node3", Actor: "admin", Action: "hold.add", Camera: 1}
 	recovered := original
 	recovered.Detail = audit.RecoveredEventNote

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/basemap"
@@ -51,7 +50,6 @@ type Server struct {
 	searchSeries   searchSeriesSet
 	cameraLists    listCache
 	metrics        requestMetrics
-	catchUpGroup   singleflight.Group
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service
 	revisions      revisionHistory

@@ -11,15 +11,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -36,8 +38,8 @@ func newFaultyDisk(isFaulty *atomic.Bool, injectFault func(errorfs.Op) error) vf
 	}))
 }
 
-func startLogIn(t *testing.T, peers Peers, disk vfs.FS, directories ...string) (*Log, func()) {
-	log, err := Open(Config{Directories: directories, FS: disk, Mesh: peers, Logger: slog.New(slog.DiscardHandler),
+func startLogIn(t *testing.T, peers index.Mesh, disk vfs.FS, directories ...string) (*Log, func()) {
+	log, err := Open(Config{Directories: directories, FS: disk, Index: indextest.StartService(t, peers), Logger: slog.New(slog.DiscardHandler),
 		Now: func() media.Timestamp { return 0 }})
 	require.NoError(t, err)
 	return log, runLog(t, log)
@@ -65,9 +67,8 @@ func TestLogLeavesAStalledDisk(t *testing.T) {
 			waitForDetails(t, peer, views...)
 			peer.Record(testAlert)
 			require.Eventually(t, func() bool {
-				alerts, _, err := log.OpenAlerts()
-				return len(alerts) == 1 || err != nil && len(directories) == 1
-			}, waitTimeout, pollInterval, "the node neither lists the alert nor fails")
+				return len(log.GetOpenAlerts().Alerts) == 1
+			}, waitTimeout, pollInterval, "the node does not list the alert")
 			endStall()
 			waitForDetails(t, log, append([]string{"alert"}, views...)...)
 		})
@@ -93,7 +94,8 @@ func TestLogStartsWithAFullDisk(t *testing.T) {
 			peer, _ := startLogIn(t, cluster.Meshes[0], vfs.NewMem(), testDirectory)
 			log, _ = startLogIn(t, cluster.Meshes[1], disk, directories...)
 			log.Record(testAlert)
-			waitForDetails(t, peer, "alert")
+			// The peer may also have the event that a read-only merge has found on the full disk.
+			require.Eventually(t, func() bool { return slices.Contains(searchDetails(t, peer, Query{}), "alert") }, waitTimeout, pollInterval)
 			isFull.Store(false)
 			waitForDetails(t, log, "alert", "before")
 		})
@@ -117,37 +119,26 @@ func TestFailedDiskIsNotACopy(t *testing.T) {
 	require.True(t, log.WaitForSecondCopy(ctx))
 }
 
-// cutLink makes one peer unreachable.
-type cutLink struct {
-	*mesh.Mesh
-	peer mesh.NodeID
-}
-
-func (c cutLink) Peers() []mesh.PeerState {
-	peers := slices.Clone(c.Mesh.Peers())
-	for index := range peers {
-		peers[index].Reachable = peers[index].Reachable && peers[index].Member.Node != c.peer
-	}
-	return peers
-}
-
-func TestEventsCrossACutLinkBeforeTheRelayInterval(t *testing.T) {
+func TestEventsCrossACutLink(t *testing.T) {
 	t.Parallel()
 	meshes := meshtest.New(t, 3).Meshes
-	first, _ := startLogIn(t, cutLink{meshes[0], meshes[2].Self().Node}, vfs.NewMem(), testDirectory)
+	first, _ := startLogIn(t, (&indextest.CutMesh{Mesh: meshes[0]}).SetCutNodes(3), vfs.NewMem(), testDirectory)
 	middle, _ := startLogIn(t, meshes[1], vfs.NewMem(), testDirectory)
-	last, _ := startLogIn(t, cutLink{meshes[2], meshes[0].Self().Node}, vfs.NewMem(), testDirectory)
-	start := time.Now()
+	last, _ := startLogIn(t, (&indextest.CutMesh{Mesh: meshes[2]}).SetCutNodes(1), vfs.NewMem(), testDirectory)
 	middle.Record(Event{Time: 1, Detail: "first round"})
 	waitForDetails(t, last, "first round")
 	first.Record(testAlert)
 	waitForDetails(t, last, "alert", "first round")
 	first.Record(Event{Time: 3, Detail: "view"})
+	waitForDetails(t, middle, "view", "alert", "first round")
 	require.Eventually(t, func() bool {
-		_, err := last.WaitUntilCaughtUp(t.Context())
-		return err == nil && len(searchDetails(t, last, Query{})) == 3
+		coverage, err := last.WaitUntilCaughtUp(t.Context(), Recorded)
+		if err == nil {
+			assert.Equal(t, []mesh.NodeID{1}, coverage.Unreachable)
+			assert.Len(t, searchDetails(t, last, Query{}), 3, "the search precedes the relay")
+		}
+		return err == nil
 	}, waitTimeout, pollInterval)
-	require.Less(t, time.Since(start), relayInterval-time.Second)
 }
 
 func TestDamagedCopiesCompleteEachOther(t *testing.T) {
@@ -179,14 +170,14 @@ func TestDamagedCopiesCompleteEachOther(t *testing.T) {
 	firstDisk, secondDisk, cluster := createDamagedDisk(400), createDamagedDisk(1600), meshtest.New(t, 2)
 	first, _ := startLogIn(t, cluster.Meshes[0], firstDisk, testDirectory)
 	require.Eventually(t, func() bool {
-		incomplete, _ := first.WaitUntilCaughtUp(t.Context())
-		return slices.Contains(incomplete, cluster.Meshes[0].Self().Node)
+		incomplete, _ := first.WaitUntilCaughtUp(t.Context(), Recorded)
+		return slices.Contains(incomplete.Unreachable, cluster.Meshes[0].Self().Node)
 	}, waitTimeout, pollInterval, "the damage is not found, or not reported")
 	second, _ := startLogIn(t, cluster.Meshes[1], secondDisk, testDirectory)
 	for _, log := range []*Log{first, second} {
 		require.Eventually(t, func() bool {
 			// A search at each poll would take more CPU time than the repair.
-			if incomplete, err := log.WaitUntilCaughtUp(t.Context()); err != nil || len(incomplete) > 0 {
+			if incomplete, err := log.WaitUntilCaughtUp(t.Context(), Recorded); err != nil || len(incomplete.Unreachable) > 0 {
 				return false
 			}
 			page, err := log.SearchPage(t.Context(), Query{}, len(events), waitTimeout)

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -50,22 +52,26 @@ func (s *claimSet) addClaim(_ context.Context, claim markerClaim) (first MarkerR
 	return claim.Marker, nil
 }
 
-// ClaimMarker returns the marker of the first recent claim of name. It needs no quorum: it asks the reachable nodes with the
-// lowest IDs in order, each for at most timeout, and passes each answer on. Callers agree if one of those nodes answers them all.
+// ClaimMarker returns the marker of the first recent claim of name. It needs no quorum: it asks the reachable index nodes in
+// order, and in place of absent ones the nodes of the subcluster with the lowest IDs, each for at most timeout, and passes
+// each answer on. Callers agree if one of those nodes answers them all.
 func (l *Log) ClaimMarker(ctx context.Context, name string, marker MarkerReference, timeout time.Duration) MarkerReference {
-	claim, self := markerClaim{name, marker}, l.config.Mesh.Self().Node
-	arbiters := []mesh.NodeID{self}
-	for _, peer := range l.listReachablePeers() {
-		arbiters = append(arbiters, peer.Node)
+	claim, self, indexNodes := markerClaim{name, marker}, l.config.Index.Self(), l.config.Index.ListIndexNodes()
+	getRank := func(node mesh.NodeID) int {
+		if slices.Contains(indexNodes, node) {
+			return int(node) - math.MaxUint16
+		}
+		return int(node)
 	}
-	slices.Sort(arbiters)
+	arbiters := append(l.config.Index.ListPossibleHolders(), self)
+	slices.SortFunc(arbiters, func(a, b mesh.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for _, arbiter := range arbiters[:min(len(arbiters), maxArbiterCount)] {
 		if arbiter == self {
 			claim.Marker, _ = l.claims.addClaim(ctx, claim)
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
-		if first, err := claimMethod.Send(ctx, rpc.BindNode(l.config.Mesh.SendRequest, arbiter), claim); err == nil {
+		if first, err := claimMethod.Send(ctx, rpc.BindNode(l.config.Index.GetMesh().SendRequest, arbiter), claim); err == nil {
 			claim.Marker = first
 		}
 		cancel()

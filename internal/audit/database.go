@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/pebblemonitor"
 	"example.com/fieldcam/internal/textmatch"
@@ -74,17 +75,11 @@ const (
 
 var errClosed = errors.New("the audit log is closed")
 
-// originID names the process that recorded an event. It is random, so a node that restarts on an
-// old or empty disk never reuses an index.
-type originID uint64
-
 // eventBatch holds consecutive events of one origin.
 type eventBatch struct {
-	Origin     originID `json:"origin"`
-	FirstIndex uint64   `json:"first_index"`
-	Events     []Event  `json:"events"`
-	// RequestsRelay, in an empty batch, says that the sender lacks events and does not reach every node.
-	RequestsRelay bool `json:"requests_relay,omitempty"`
+	Origin     index.Origin
+	FirstIndex uint64
+	Events     []Event
 }
 
 // database stores the events of all origins, with their indexes.
@@ -101,9 +96,15 @@ type database struct {
 	// pebble is nil while the database is closed.
 	pebble  *pebble.DB
 	monitor *pebblemonitor.Monitor
-	// openCount rises each time the database is opened, after which it may lack events that it had.
+	// openCount rises each time the database is opened or emptied, after which it may lack events that it had.
 	openCount  atomic.Uint64
 	openAlerts openAlertCache
+	// writeCount counts the commits, of which syncedCount are durable, and deviceWriteCount those that change a device's history.
+	writeCount, syncedCount, deviceWriteCount atomic.Uint64
+
+	countMutex sync.Mutex // A leaf lock.
+	// counts mirrors the keys of keyCount.
+	counts index.Cursors
 }
 
 // runOperation calls operation unless the database has failed or is closed, in which state Pebble panics.
@@ -120,7 +121,17 @@ func (d *database) runOperation(operation func(*pebble.DB) error) error {
 }
 
 func (d *database) sync() error {
-	return d.runOperation(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
+	return d.runOperation(func(db *pebble.DB) error {
+		writeCount := d.writeCount.Load()
+		if d.syncedCount.Load() >= writeCount {
+			return nil
+		}
+		if err := cmp.Or(db.LogData(nil, pebble.Sync), d.monitor.Err()); err != nil {
+			return err
+		}
+		d.syncedCount.Store(writeCount) // A lower value from a concurrent call only costs a sync.
+		return nil
+	})
 }
 
 // insertBatch stores, without syncing, the events of batch that follow those already stored, and
@@ -151,7 +162,16 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 			return err
 		}
 		_ = writes.Set(countKey, encodeIntegers(nil, count), nil)
-		return writes.Commit(pebble.NoSync)
+		if err := writes.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		if d.writeCount.Add(1); slices.ContainsFunc(events, Event.changesDevice) {
+			d.deviceWriteCount.Add(1)
+		}
+		d.countMutex.Lock()
+		defer d.countMutex.Unlock()
+		d.counts[batch.Origin] = count
+		return nil
 	})
 	return count, err
 }
@@ -181,7 +201,7 @@ func writeEvent(writes *pebble.Batch, event *Event, origin, index uint64) error 
 }
 
 // readBatch returns the events of origin with indexes in [firstIndex, endIndex).
-func (d *database) readBatch(origin originID, firstIndex, endIndex uint64) (eventBatch, error) {
+func (d *database) readBatch(origin index.Origin, firstIndex, endIndex uint64) (eventBatch, error) {
 	batch := eventBatch{Origin: origin, FirstIndex: firstIndex}
 	lower, upper := encodeIntegers([]byte{keyOrigin}, uint64(origin), firstIndex),
 		encodeIntegers([]byte{keyOrigin}, uint64(origin), endIndex)
@@ -199,17 +219,6 @@ func (d *database) readBatch(origin originID, firstIndex, endIndex uint64) (even
 		return nil
 	})
 	return batch, err
-}
-
-// readCounts returns the number of stored events of each origin.
-func (d *database) readCounts() (map[originID]uint64, error) {
-	counts := map[originID]uint64{}
-	return counts, d.scanRange([]byte{keyCount}, []byte{keyCount + 1}, func(_ *pebble.DB, iterator *pebble.Iterator) error {
-		for iterator.First(); iterator.Valid(); iterator.Next() {
-			counts[originID(binary.BigEndian.Uint64(iterator.Key()[1:]))] = binary.BigEndian.Uint64(iterator.Value())
-		}
-		return nil
-	})
 }
 
 func (d *database) scanRange(lower, upper []byte, scan func(*pebble.DB, *pebble.Iterator) error) error {

@@ -40,8 +40,8 @@ type Event struct {
 	Viewing viewingID `json:"viewing,omitzero"`
 	// A search sets Until to the end of a viewing. If IsUnfinished, the viewing is still open or its
 	// node failed, and Until is the last time at which it is known to have been open.
-	Until        media.Timestamp `json:"-"`
-	IsUnfinished bool            `json:"-"`
+	Until        media.Timestamp `json:"-" cbor:"until,omitempty"`
+	IsUnfinished bool            `json:"-" cbor:"unfinished,omitempty"`
 }
 
 func truncateText(text string) string {

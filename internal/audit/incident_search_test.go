@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -91,7 +92,7 @@ func TestIncidentSearchIsIncompleteUntilUnindexedEventsAreBackfilled(t *testing.
 func BenchmarkSearchIncidents(b *testing.B) {
 	const markerCount, cameraCount, interval = 1_000_000, 4000, 30 * time.Second
 	log, err := Open(Config{
-		Directories: []string{b.TempDir()}, Mesh: meshtest.New(b, 1).Meshes[0], Logger: slog.New(slog.DiscardHandler),
+		Directories: []string{b.TempDir()}, Index: indextest.StartService(b, meshtest.New(b, 1).Meshes[0]), Logger: slog.New(slog.DiscardHandler),
 		Now: func() media.Timestamp { return 0 },
 	})
 	require.NoError(b, err)
@@ -107,7 +108,7 @@ func BenchmarkSearchIncidents(b *testing.B) {
 			Detail: fmt.Sprintf("%s, plate %06X, call 27-%06d", phrases[random.IntN(len(phrases))], random.IntN(1<<24), index),
 			Marker: MarkerReference{Number: random.Uint64(), Time: markedAt},
 		})
-		if len(batch.Events) == maxEventsPerPush {
+		if len(batch.Events) == maxEventsPerBatch {
 			batch.FirstIndex, err = log.database.insertBatch(batch)
 			require.NoError(b, err)
 			batch.Events = nil

@@ -17,6 +17,6 @@ func TestKnownIssueIncompleteAuditLogDoesNotRuleOutAReplacedDevice(t *testing.T)
 	log := openLog(t, meshtest.New(t, 2).Meshes[1], vfs.NewMem())
 	runLog(t, log)
 	var histories DeviceHistories
-	require.NoError(t, histories.loadEvents(t.Context(), log))
+	require.ErrorIs(t, histories.fetchHistories(t.Context(), log), errUncomparedCopy)
 	require.NotZero(t, histories.GetSharedKeyEnd(1, 0))
 }

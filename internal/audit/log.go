@@ -1,11 +1,11 @@
 // Package audit owns the log of who viewed, replayed, exported or changed what.
 //
-// Every node keeps the whole log in a Pebble database of its own. A process numbers its events
-// under a random origin ID and pushes them to all peers; peers also relay each other's events. The
-// log therefore needs no quorum, is searched locally, and survives as long as any node does.
+// A process numbers its events, writes them to a Pebble database of its own, and forwards them to the three index
+// nodes as an index.Stream. Those keep the whole log and answer searches. Any other node drops its copy once all three
+// have synced it, and follows the open alerts by one subscription. Nothing here needs a quorum.
 //
-// It imports diskcall, media, mesh, pebblemonitor and textmatch. Run owns the goroutines that write, sync, scrub, merge other
-// copies and record heartbeats, and one per peer. The other methods of a Log are safe for concurrent use.
+// It imports diskcall, index, media, mesh, pebblemonitor, rpc and textmatch. Run owns the goroutines that write, sync, scrub,
+// merge other copies, record heartbeats and follow the alerts. The other methods of a Log are safe for concurrent use.
 package audit
 
 import (
@@ -13,10 +13,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,6 +26,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/diskcall"
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -40,17 +39,11 @@ const (
 	// durabilityTimeout bounds how long a stalled disk or peer delays a request.
 	durabilityTimeout = 250 * time.Millisecond
 	reopenInterval    = time.Second
+	// coalescingInterval is the least time between two syncs, so that a flash crowd costs at most 50 per second.
+	coalescingInterval = 20 * time.Millisecond
 )
 
 var errQueueFull = errors.New("the queue of the audit log is full")
-
-// Peers is the part of a mesh.Mesh that replication uses.
-type Peers interface {
-	Self() mesh.Member
-	Peers() []mesh.PeerState
-	Mux() *http.ServeMux
-	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
-}
 
 // Config configures a Log.
 type Config struct {
@@ -63,16 +56,20 @@ type Config struct {
 	Now func() media.Timestamp
 	// FS defaults to the operating system's file system.
 	FS         vfs.FS
-	Mesh       Peers
+	Index      *index.Service
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
-// Log is one node's copy of the audit log.
+// Log is one node's part of the audit log.
 type Log struct {
 	config   Config
-	origin   originID
 	database *database
+	stream   *index.Stream
+	reads    fleetReads
+	feed     alertFeed
+	alerts   *alertSubscription
+	devices  deviceHistoryCache
 	viewings viewingSet
 	claims   claimSet
 	// hasMergedCopies is set once mergeOtherCopies has tried every copy.
@@ -82,15 +79,18 @@ type Log struct {
 
 	recordedEvents, droppedEvents prometheus.Counter
 
-	mutex sync.Mutex
+	mutex  sync.Mutex // Taken after the database's, and before the stream's.
+	origin index.Origin
 	// queue holds the events that are not synced.
 	queue    []Event
 	progress progress
+	// copies has the number of events that each other node has confirmed.
+	copies map[mesh.NodeID]uint64
 	// advanced is closed and replaced when progress changes.
 	advanced chan struct{}
 }
 
-// Open opens the log and registers its replication route. Run closes it. If no disk works, Run opens the log later.
+// Open opens the log and registers its stream and routes. Run closes it. If no disk works, Run opens the log later.
 func Open(config Config) (*Log, error) {
 	config.FS = cmp.Or(config.FS, diskcall.DefaultFS)
 	var disks []string
@@ -105,7 +105,8 @@ func Open(config Config) (*Log, error) {
 	metrics := promauto.With(config.Registerer)
 	l := &Log{
 		config:   config,
-		origin:   originID(rand.Uint64()),
+		origin:   index.NewOrigin(),
+		copies:   map[mesh.NodeID]uint64{},
 		database: database,
 		viewings: viewingSet{
 			lastID: viewingID{Process: rand.Uint64()}, open: map[*Event]struct{}{}, replays: map[replayViewKey]*replayView{},
@@ -127,14 +128,18 @@ func Open(config Config) (*Log, error) {
 		current, _ := l.getProgress()
 		return float64(current.queued - current.replicated)
 	})
-	pushMethod.Handle(config.Mesh.Mux(), l.handlePush)
-	claimMethod.Handle(config.Mesh.Mux(), l.claims.addClaim)
+	l.stream = config.Index.AddStream(index.StreamConfig{Name: streamName, Store: streamStore{l}, OnSynced: l.addCopy})
+	l.reads, l.alerts = newFleetReads(l), newAlertSubscription(l)
+	claimMethod.Handle(config.Index.GetMesh().Mux(), l.claims.addClaim)
 	return l, nil
 }
 
-// Run writes and replicates events until ctx ends. It then stores the queue and closes the log. After a
+// Run writes events and follows the alerts until ctx ends. It then stores the queue and closes the log. After a
 // disk fault it opens the database again, while new events wait in the queue.
 func (l *Log) Run(ctx context.Context) error {
+	var subscription sync.WaitGroup
+	defer subscription.Wait()
+	subscription.Go(func() { l.alerts.run(ctx) })
 	for {
 		err := errors.Join(l.writeEvents(ctx), l.database.close(), l.database.monitor.Err())
 		if err == nil {
@@ -146,25 +151,21 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 }
 
-// reopenDatabase returns nil once the database is open, or the last failure when ctx ends. Meanwhile the peers get the queue.
+// reopenDatabase returns nil once the database is open, or the last failure when ctx ends. Meanwhile the index nodes get the queue.
 func (l *Log) reopenDatabase(ctx context.Context, failure error) error {
-	var replication sync.WaitGroup
-	defer replication.Wait()
-	replicating, stopReplication := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopReplication()
-	replication.Go(func() { l.replicateEvents(replicating) })
 	for wait.Sleep(ctx, reopenInterval) == nil {
 		if failure = l.database.openAny(l.config); failure == nil {
+			l.stream.Reset()
 			return nil
 		}
 		l.releaseReplicatedEvents()
 	}
-	l.WaitUntilDurable(replicating)
+	l.WaitUntilDurable(context.WithoutCancel(ctx))
 	l.releaseReplicatedEvents()
 	return failure
 }
 
-// releaseReplicatedEvents frees the queue of a closed database, which will get these events back from the peers.
+// releaseReplicatedEvents frees the queue of a closed database, since other nodes have these events.
 func (l *Log) releaseReplicatedEvents() {
 	l.updateProgress(func(p *progress) {
 		if p.replicated > p.synced {
@@ -203,6 +204,7 @@ func (l *Log) queueEvent(event Event) (isQueued bool) {
 		if isQueued = p.queued-p.synced < limit; isQueued {
 			l.queue = append(l.queue, event)
 			p.queued++
+			l.stream.Publish(l.origin, p.queued-p.originStart)
 		}
 	})
 	if !isQueued {
@@ -243,6 +245,6 @@ func (l *Log) WaitUntilDurable(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, durabilityTimeout)
 	defer cancel()
 	start, _ := l.getProgress()
-	isIsolated := len(l.listReachablePeers()) == 0
+	isIsolated := l.config.Index.IsIsolated()
 	l.waitForProgress(ctx, func(p progress) bool { return p.replicated >= start.queued || (isIsolated && p.synced >= start.queued) })
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -24,8 +26,12 @@ const (
 	pollInterval  = 5 * time.Millisecond
 )
 
-func openLog(t testing.TB, peers Peers, fs vfs.FS) *Log {
-	log, err := Open(Config{Directories: []string{testDirectory}, FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
+func openLog(t testing.TB, peers index.Mesh, fs vfs.FS) *Log {
+	return openLogOn(t, indextest.StartService(t, peers), fs)
+}
+
+func openLogOn(t testing.TB, service *index.Service, fs vfs.FS) *Log {
+	log, err := Open(Config{Directories: []string{testDirectory}, FS: fs, Index: service, Now: readZeroClock, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return log
 }
@@ -117,9 +123,9 @@ func TestRecordNeverBlocksAndStopStoresTheQueue(t *testing.T) {
 
 	reopened := openLog(t, meshtest.New(t, 1).Meshes[0], disk)
 	runLog(t, reopened)
-	counts, err := reopened.database.readCounts()
+	counts, err := reopened.database.getCounts(nil)
 	require.NoError(t, err)
-	require.Equal(t, map[originID]uint64{log.origin: maxQueuedEvents}, counts)
+	require.Equal(t, index.Cursors{log.origin: maxQueuedEvents}, counts)
 }
 
 func TestInsertIgnoresDuplicatesAndGaps(t *testing.T) {
@@ -151,7 +157,7 @@ func BenchmarkRecord(b *testing.B) {
 	var log *Log
 	for _, mesh := range meshtest.New(b, 3).Meshes {
 		var err error
-		log, err = Open(Config{Directories: []string{b.TempDir()}, Mesh: mesh, Logger: slog.Default()})
+		log, err = Open(Config{Directories: []string{b.TempDir()}, Index: indextest.StartService(b, mesh), Now: readZeroClock, Logger: slog.Default()})
 		require.NoError(b, err)
 		runLog(b, log)
 	}
@@ -182,3 +188,5 @@ func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*da
 	d := newDatabase(fileSystem, logger)
 	return d, d.openOrReplace(directory)
 }
+
+func readZeroClock() media.Timestamp { return 0 }

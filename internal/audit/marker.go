@@ -43,7 +43,7 @@ func encodeCameraKey(kind byte, camera media.CameraID, values ...uint64) []byte 
 	return encodeIntegers(binary.BigEndian.AppendUint32([]byte{kind}, uint32(camera)), values...)
 }
 
-// indexMarker gives the same result for any order of events, so every node shows the same markers.
+// indexMarker gives the same result for any order of events, so every index node shows the same markers.
 func indexMarker(writes *pebble.Batch, event *Event, id []byte) error {
 	encodeKey := func(kind byte) []byte { return encodeCameraKey(kind, event.Camera, event.Marker.Number) }
 	if event.Action == ActionAcknowledge {
@@ -117,9 +117,9 @@ func readMarker(db *pebble.DB, camera media.CameraID, number uint64) (*Marker, e
 	return &Marker{Added: *added, Acknowledged: acknowledged, isRepeated: isRepeated}, err
 }
 
-// FindMarkers returns the markers in this node's copy whose numbers are in [firstNumber, lastNumber].
-func (l *Log) FindMarkers(camera media.CameraID, firstNumber, lastNumber uint64) ([]Marker, error) {
-	return l.database.readMarkers(encodeCameraKey(keyMarker, camera, firstNumber), encodeCameraKey(keyMarker, camera, lastNumber, 0))
+// findMarkers returns the markers in this node's copy whose numbers are in [firstNumber, lastNumber].
+func (d *database) findMarkers(camera media.CameraID, firstNumber, lastNumber uint64) ([]Marker, error) {
+	return d.readMarkers(encodeCameraKey(keyMarker, camera, firstNumber), encodeCameraKey(keyMarker, camera, lastNumber, 0))
 }
 
 // readMarkers reads the marker of each key in [lower, upper). The keys consist of a kind, a camera and a number.
@@ -142,11 +142,11 @@ func decodeMarkerSuffix(suffix []byte) (camera media.CameraID, number uint64) {
 	return media.CameraID(binary.BigEndian.Uint32(suffix)), binary.BigEndian.Uint64(suffix[4:])
 }
 
-// ListMarkers returns the first limit markers of camera in period, oldest first.
-func (l *Log) ListMarkers(camera media.CameraID, period media.TimeRange, limit int) (markers []Marker, err error) {
+// listMarkers returns the first limit markers of camera in period, oldest first.
+func (d *database) listMarkers(camera media.CameraID, period media.TimeRange, limit int) (markers []Marker, err error) {
 	encodeBound := func(time media.Timestamp) []byte { return encodeCameraKey(keyMarkerTime, camera, uint64(max(time, 0))) }
 	lower := encodeBound(period.Start)
-	err = l.database.scanRange(lower, encodeBound(period.End), func(db *pebble.DB, iterator *pebble.Iterator) error {
+	err = d.scanRange(lower, encodeBound(period.End), func(db *pebble.DB, iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid() && len(markers) < limit; iterator.Next() {
 			marker, err := readMarker(db, camera, binary.BigEndian.Uint64(iterator.Key()[len(lower):]))
 			if err != nil {

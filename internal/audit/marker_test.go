@@ -26,11 +26,11 @@ func TestMarkersAreTheSameForAnyOrderOfRepeatedEvents(t *testing.T) {
 	for range 10 {
 		random.Shuffle(len(events), func(a, b int) { events[a], events[b] = events[b], events[a] })
 		log := newFilledLog(t, events...)
-		markers, err := log.ListMarkers(1, media.TimeRange{End: 100}, 10)
+		markers, err := log.database.listMarkers(1, media.TimeRange{End: 100}, 10)
 		require.NoError(t, err)
 		require.Equal(t, []Marker{{Added: bookmark}, {Added: first, Acknowledged: &acknowledgement}}, markers)
 		require.Len(t, searchDetails(t, log, Query{Action: ActionAlert}), 2)
-		alerts, _, err := log.OpenAlerts()
+		alerts, _, err := log.database.getOpenAlerts()
 		require.NoError(t, err)
 		require.Equal(t, []*Event{&open}, alerts)
 	}
@@ -41,7 +41,7 @@ func TestEveryUnacknowledgedAlertIsOpen(t *testing.T) {
 	for number := range uint64(160) {
 		events = append(events, Event{Action: ActionAlert, Camera: 1, Marker: MarkerReference{Number: number, Time: 1}})
 	}
-	alerts, _, err := newFilledLog(t, events...).OpenAlerts()
+	alerts, _, err := newFilledLog(t, events...).database.getOpenAlerts()
 	require.NoError(t, err)
 	require.Len(t, alerts, len(events))
 	require.Contains(t, alerts, &events[0])
@@ -62,12 +62,12 @@ func TestPressIsListedOnceAndAcknowledgedOnEveryCameraForAnyOrder(t *testing.T) 
 		random.Shuffle(len(events), func(a, b int) { events[a], events[b] = events[b], events[a] })
 		log := newFilledLog(t, events...)
 		for _, added := range []Event{front, rear} {
-			markers, err := log.ListMarkers(added.Camera, media.TimeRange{End: 100}, 10)
+			markers, err := log.database.listMarkers(added.Camera, media.TimeRange{End: 100}, 10)
 			require.NoError(t, err)
 			require.Equal(t, []Marker{{Added: added, Acknowledged: &acknowledgement}}, markers)
 		}
 		require.Len(t, searchDetails(t, log, Query{Action: ActionAlert}), 3)
-		alerts, _, err := log.OpenAlerts()
+		alerts, _, err := log.database.getOpenAlerts()
 		require.NoError(t, err)
 		require.Equal(t, []*Event{&otherPress}, alerts)
 	}

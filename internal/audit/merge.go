@@ -10,6 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -69,8 +72,8 @@ func (l *Log) mergeCopy(ctx context.Context, directory string) error {
 	if err := source.open(directory); err != nil {
 		return err
 	}
-	defer l.requestRelay()
-	if err := errors.Join(copyEvents(ctx, source, l.database), source.close()); err != nil {
+	defer l.stream.RequestRelay()
+	if err := errors.Join(l.copyEvents(ctx, source), source.close()); err != nil {
 		return err
 	}
 	keptDirectory := fmt.Sprint(directory, mergedInfix, time.Now().UnixMilli())
@@ -79,8 +82,12 @@ func (l *Log) mergeCopy(ctx context.Context, directory string) error {
 }
 
 // copyEvents copies each origin up to its first unreadable event.
-func copyEvents(ctx context.Context, source, target *database) error {
-	counts, failure := source.readCounts()
+func (l *Log) copyEvents(ctx context.Context, source *database) error {
+	var counts index.Cursors
+	target, failure := l.database, source.runOperation(func(db *pebble.DB) (err error) {
+		counts, err = readCounts(db)
+		return err
+	})
 	for origin, count := range counts {
 		// The first batch is empty, and only finds how many events target has.
 		for batch := (eventBatch{Origin: origin}); ctx.Err() == nil; {
@@ -91,11 +98,22 @@ func copyEvents(ctx context.Context, source, target *database) error {
 			if copiedCount >= count {
 				break
 			}
-			if batch, err = source.readBatch(origin, copiedCount, min(count, copiedCount+maxEventsPerPush)); len(batch.Events) == 0 {
-				failure = errors.Join(errUnreadableEvents, err)
+			if batch, err = source.readBatch(origin, copiedCount, min(count, copiedCount+maxEventsPerBatch)); len(batch.Events) == 0 {
+				if !l.isOnIndexNode(ctx, origin, count) {
+					failure = errors.Join(errUnreadableEvents, err)
+				}
 				break
 			}
 		}
 	}
 	return errors.Join(failure, ctx.Err(), target.sync())
+}
+
+// isOnIndexNode reports whether this node, which is no index node and so is never refilled, can do without count events of origin.
+func (l *Log) isOnIndexNode(ctx context.Context, origin index.Origin, count uint64) bool {
+	if l.config.Index.IsIndexNode() {
+		return false
+	}
+	counts, _, err := l.reads.cursors(ctx, Stored, []index.Origin{origin})
+	return err == nil && counts[origin] >= count
 }

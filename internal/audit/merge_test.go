@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -22,13 +24,13 @@ func startOnTwoDisks(t *testing.T, fs vfs.FS) (log *Log, stop func()) {
 		Directories:       []string{"/disk1/audit", "/disk2/audit"},
 		FormerDirectories: []string{"/state/audit"},
 		FS:                fs,
-		Mesh:              meshtest.New(t, 1).Meshes[0],
-		Logger:            slog.New(slog.DiscardHandler),
+		Index:             indextest.StartService(t, meshtest.New(t, 1).Meshes[0]), Now: readZeroClock,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	stop = runLog(t, log)
 	require.Eventually(t, func() bool {
-		_, err := log.WaitUntilCaughtUp(t.Context())
+		_, err := log.WaitUntilCaughtUp(t.Context(), Recorded)
 		return err == nil
 	}, waitTimeout, pollInterval)
 	return log, stop
@@ -38,11 +40,11 @@ func TestLogOfVersion1MovesOutOfTheStateDirectory(t *testing.T) {
 	disk := vfs.NewMem()
 	former, err := openDatabase("/state/audit", disk, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	events := make([]Event, maxEventsPerPush+1)
+	events := make([]Event, maxEventsPerBatch+1)
 	for index := range events {
 		events[index] = Event{Time: 1, Camera: 7, CameraName: "Unit 7", Detail: fmt.Sprint(index)}
 	}
-	for origin := range originID(2) {
+	for origin := range index.Origin(2) {
 		_, err = former.insertBatch(eventBatch{Origin: origin, Events: events})
 		require.NoError(t, err)
 	}

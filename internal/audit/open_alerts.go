@@ -1,14 +1,10 @@
 package audit
 
 import (
-	"context"
-	"slices"
 	"sync"
-
-	"example.com/fieldcam/internal/media"
 )
 
-// openAlertCache lets all consoles share one read of the open alerts.
+// openAlertCache lets all subscribers share one read of the open alerts.
 type openAlertCache struct {
 	// Lock order: loadMutex, the database's mutexes, mutex.
 	loadMutex sync.Mutex
@@ -27,42 +23,23 @@ func (c *openAlertCache) invalidate() {
 	c.changed = make(chan struct{})
 }
 
-// OpenAlerts returns the events that raised the unacknowledged alerts in this node's copy, ordered by camera, and a
+// getOpenAlerts returns the events that raised the unacknowledged alerts in this node's copy, ordered by camera, and a
 // channel that is closed when they may have changed. The caller must not modify them.
-func (l *Log) OpenAlerts() ([]*Event, <-chan struct{}, error) {
-	cache := &l.database.openAlerts
+func (d *database) getOpenAlerts() ([]*Event, <-chan struct{}, error) {
+	cache := &d.openAlerts
 	cache.loadMutex.Lock()
 	defer cache.loadMutex.Unlock()
 	cache.mutex.Lock()
 	changed := cache.changed
 	cache.mutex.Unlock()
 	if cache.loadedAt != changed {
-		alerts, err := l.database.readOpenAlerts()
+		alerts, err := d.readOpenAlerts()
 		if err != nil {
 			return nil, changed, err
 		}
 		cache.alerts, cache.loadedAt = alerts, changed
 	}
 	return cache.alerts, changed, nil
-}
-
-// FollowAlertedCameras calls receive with the cameras that have an unacknowledged alert, at each change until ctx ends.
-func (l *Log) FollowAlertedCameras(ctx context.Context, receive func([]media.CameraID)) error {
-	for {
-		alerts, changed, err := l.OpenAlerts()
-		var cameras []media.CameraID
-		for _, alert := range alerts {
-			cameras = append(cameras, alert.Camera)
-		}
-		if err == nil { // Reopening the database after a fault is a change.
-			receive(slices.Compact(cameras))
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 func (d *database) readOpenAlerts() (alerts []*Event, err error) {

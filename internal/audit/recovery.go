@@ -72,7 +72,7 @@ func isCorruption(err error) bool {
 }
 
 // open opens the closed database. If it failed through corruption, open renames its directory and
-// starts an empty one, which the peers fill.
+// starts an empty one, which the other holders fill on an index node.
 func (d *database) open(directory string) error {
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
@@ -91,13 +91,18 @@ func (d *database) open(directory string) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkVersion(db), d.monitor.Err()); err != nil {
+	err = checkVersion(db)
+	if err == nil && !d.isReadOnly {
+		d.counts, err = readCounts(db)
+	}
+	if err := cmp.Or(err, d.monitor.Err()); err != nil {
 		d.monitor.ReportFailure(err)
 		_ = db.Close() // The first failure decides the recovery.
 		return d.monitor.Err()
 	}
 	d.pebble = db
 	d.openCount.Add(1)
+	d.writeCount.Add(1) // The replayed log may be unsynced.
 	d.openAlerts.invalidate()
 	return nil
 }

@@ -34,14 +34,19 @@ type Query struct {
 	OtherActors []string
 	Cameras     []media.CameraID
 	// GetCameraName, if set, names a camera that is found in Event.Cameras.
-	GetCameraName func(media.CameraID) string
+	GetCameraName func(media.CameraID) string `cbor:"-"`
 	// Text matches any part of any text field, or of the action's entry in ActionLabels, as a textmatch.Phrase.
 	Text         string
 	ActionLabels map[string]string
 	// Before is the Page.Next of an earlier search.
 	Before []byte
 	// CoversGroup, if set, limits the events by Event.Group.
-	CoversGroup func(group string) bool
+	CoversGroup func(group string) bool `cbor:"-"`
+	// Node selects by Event.Node, and IsUnfinished the viewings that have no end.
+	Node         string
+	IsUnfinished bool
+	// SkipsEarlierViewings leaves out the viewings that started before Period, which saves reading the hours before it.
+	SkipsEarlierViewings bool
 }
 
 // Page is a part of a search result, newest first.
@@ -66,15 +71,22 @@ func (l *Log) SearchPage(ctx context.Context, query Query, limit int, timeLimit 
 	return Page{Events: cursor.matches}, nil
 }
 
-// Search returns all matching events, newest first. An error is the last value.
+// Search returns all matching events of this node's copy, newest first. An error is the last value.
 func (l *Log) Search(ctx context.Context, query Query) iter.Seq2[Event, error] {
+	openCount := l.database.openCount.Load()
+	return yieldPages(query, func(query Query) (Page, error) {
+		page, err := l.SearchPage(ctx, query, keysPerScan, 0)
+		if l.database.openCount.Load() != openCount {
+			err = errReopened
+		}
+		return page, err
+	})
+}
+
+func yieldPages(query Query, readPage func(Query) (Page, error)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		openCount := l.database.openCount.Load()
 		for remaining := query; ; {
-			page, err := l.SearchPage(ctx, remaining, keysPerScan, 0)
-			if l.database.openCount.Load() != openCount {
-				err = errReopened
-			}
+			page, err := readPage(remaining)
 			if err != nil {
 				yield(Event{}, err)
 				return
@@ -148,6 +160,10 @@ func newSearchCursor(query Query) *searchCursor {
 	if len(query.Before) > 0 && bytes.Compare(query.Before, end) < 0 {
 		end = query.Before
 	}
+	start := query.Period.Start
+	if !query.SkipsEarlierViewings {
+		start = start.Add(-maxViewingLength)
+	}
 	quotedText, _ := json.Marshal(phrase.LongestWord) // A string always encodes.
 	encodedText := quotedText[1 : len(quotedText)-1]
 	if slices.ContainsFunc(slices.Collect(maps.Values(query.ActionLabels)), phrase.OccursIn) {
@@ -157,7 +173,7 @@ func newSearchCursor(query Query) *searchCursor {
 		Query:       query,
 		phrase:      phrase,
 		prefix:      prefix,
-		lower:       encodeIntegers(slices.Clone(prefix), uint64(max(query.Period.Start.Add(-maxViewingLength), 0))),
+		lower:       encodeIntegers(slices.Clone(prefix), uint64(max(start, 0))),
 		upper:       slices.Concat(prefix, end),
 		encodedText: encodedText,
 	}
@@ -208,7 +224,7 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 		return Event{}, false, err
 	}
 	err = readViewingEnd(db, &event)
-	return event, event.latestEnd() >= c.Period.Start, err
+	return event, event.latestEnd() >= c.Period.Start && (event.IsUnfinished || !c.IsUnfinished), err
 }
 
 // selectCamera replaces event.Cameras by the one that q selects. It returns false if q selects none of them.
@@ -228,6 +244,7 @@ func (q *Query) matchesEvent(event *Event, phrase textmatch.Phrase) bool {
 	}
 	return !event.isViewingRecord() &&
 		(q.Actor == "" || q.Actor == event.Actor || slices.Contains(q.OtherActors, event.Actor)) &&
+		(q.Node == "" || q.Node == event.Node) &&
 		(q.Action == "" || q.Action == event.Action) &&
 		(len(q.Cameras) == 0 || slices.Contains(q.Cameras, event.Camera)) &&
 		(q.CoversGroup == nil || q.CoversGroup(event.Group)) &&

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -94,7 +95,7 @@ func TestCSVKeepsFormulasAsText(t *testing.T) {
 // BenchmarkSearch reads the first 100 matches among a million events on disk.
 func BenchmarkSearch(b *testing.B) {
 	const eventCount = 1_000_000
-	log, err := Open(Config{Directories: []string{b.TempDir()}, Mesh: meshtest.New(b, 1).Meshes[0], Logger: slog.Default()})
+	log, err := Open(Config{Directories: []string{b.TempDir()}, Index: indextest.StartService(b, meshtest.New(b, 1).Meshes[0]), Now: readZeroClock, Logger: slog.Default()})
 	require.NoError(b, err)
 	runLog(b, log)
 	for index := range eventCount {

@@ -73,14 +73,14 @@ func (l *Log) RequireViewings(events []Event) (end func(), err error) {
 
 // EndAbandonedViewings ends each viewing with action that an earlier process of node left open, after passing it to onAbandoned.
 func (l *Log) EndAbandonedViewings(ctx context.Context, node, action string, onAbandoned func(Event)) error {
-	if _, err := l.WaitUntilCaughtUp(ctx); err != nil {
+	if _, err := l.CollectEvents(ctx, Recorded); err != nil {
 		return err
 	}
-	for event, err := range l.Search(ctx, Query{Action: action}) {
+	for event, err := range l.FetchEvents(ctx, Query{Action: action, Node: node, IsUnfinished: true}) {
 		if err != nil {
 			return err
 		}
-		if event.IsUnfinished && event.Node == node && event.Viewing.Process != l.viewings.lastID.Process {
+		if event.Viewing.Process != l.viewings.lastID.Process {
 			onAbandoned(event)
 			l.Record(Event{Time: event.Until, Action: actionViewingEnd, Viewing: event.Viewing})
 		}

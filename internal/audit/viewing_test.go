@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -24,7 +25,7 @@ func TestSearchListsEveryViewingThatOverlapsItsPeriod(t *testing.T) {
 		Directories: []string{testDirectory},
 		Now:         readClock,
 		FS:          vfs.NewMem(),
-		Mesh:        cluster.Meshes[0],
+		Index:       indextest.StartService(t, cluster.Meshes[0]),
 		Logger:      slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

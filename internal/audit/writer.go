@@ -3,7 +3,6 @@ package audit
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -23,7 +22,6 @@ func (l *Log) writeEvents(ctx context.Context) error {
 	ctx, stopWriting := context.WithCancel(ctx)
 	defer stopWriting()
 	workers.Go(func() { l.syncEvents(workerContext) })
-	workers.Go(func() { l.replicateEvents(workerContext) })
 	workers.Go(func() { l.mergeOtherCopies(workerContext) })
 	workers.Go(func() { l.runIncidentBackfill(workerContext) })
 	workers.Go(func() { l.database.runScrubber(workerContext) })
@@ -48,15 +46,17 @@ func (l *Log) writeEvents(ctx context.Context) error {
 // rewindQueue has the unsynced events written again. If the database has lost synced ones, the queue
 // continues under a new origin, since an origin's indexes have no gaps.
 func (l *Log) rewindQueue() error {
-	counts, err := l.database.readCounts()
+	counts, err := l.database.getCounts(nil)
 	if err != nil {
 		return err
 	}
 	l.updateProgress(func(p *progress) {
-		if p.written = p.synced; counts[l.origin] < p.synced {
-			l.origin, l.queue = originID(rand.Uint64()), l.queue[max(p.replicated, p.synced)-p.synced:]
-			*p = progress{queued: uint64(len(l.queue))}
+		if p.originStart+counts[l.origin] < p.synced {
+			start := max(p.replicated, p.synced)
+			l.queue, p.synced, p.replicated, p.released = l.queue[start-p.synced:], start, start, start
+			l.startOrigin(start)
 		}
+		p.written = p.synced
 	})
 	return nil
 }
@@ -64,13 +64,13 @@ func (l *Log) rewindQueue() error {
 // writeQueue makes the queued events visible to searches without waiting for a sync.
 func (l *Log) writeQueue() error {
 	l.mutex.Lock()
-	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue[l.progress.written-l.progress.synced:]}
+	start := l.progress
+	batch := eventBatch{Origin: l.origin, FirstIndex: start.written - start.originStart, Events: l.queue[start.written-start.synced:]}
 	l.mutex.Unlock()
-	count, err := l.database.insertBatch(batch)
-	if err != nil {
+	if _, err := l.database.insertBatch(batch); err != nil {
 		return fmt.Errorf("write %d audit events: %w", len(batch.Events), err)
 	}
-	l.updateProgress(func(p *progress) { p.written = count })
+	l.updateProgress(func(p *progress) { p.written = start.queued })
 	return nil
 }
 

@@ -60,8 +60,8 @@ func (s *Stream) reportBacklog(_ context.Context, request backlogRequest) (Curso
 	return held, err
 }
 
-// IsMerged reports whether this index node has had all changes of the reachable nodes since it became one, and no
-// check has failed since.
+// IsMerged reports whether this index node has had all changes of the reachable nodes since it became one, or since
+// Reset. A later backlog does not change that.
 func (s *Stream) IsMerged() bool { return s.mergeState.Load() == mergeComplete }
 
 // WaitUntilCaughtUp precedes a read on an index node. It waits until the Store has every change that the nodes of scope
@@ -104,7 +104,7 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 	}
 	switch err = s.WaitForCursors(ctx, required); {
 	case errors.Is(err, ErrMerging):
-		s.mergeState.Store(mergeIncomplete)
+		s.mergeState.CompareAndSwap(mergeUnchecked, mergeIncomplete)
 	case err == nil && scope == AllNodes && s.generation.Load() == request.Generation:
 		s.mergeState.Store(mergeComplete)
 	}

@@ -11,7 +11,7 @@ func (n *node) openAuditLog() (*audit.Log, error) {
 	config := audit.Config{
 		FormerDirectories: []string{filepath.Join(n.settings.StateDirectory, "audit")},
 		Now:               n.readClusterTime,
-		Mesh:              n.mesh,
+		Index:             n.index,
 		Logger:            n.logger,
 		Registerer:        n.registry,
 	}
