@@ -60,6 +60,7 @@ func (n *node) buildRecording() (err error) {
 		Control:              n.cluster.Store(),
 		ExportKey:            n.cluster.Secrets().ExportKey,
 		FindCamera:           n.findCamera,
+		Records:              n.ownership,
 		GetBacklog:           n.getBacklog,
 		ReadUptime:           readUptime,
 		RepairDelay:          n.settings.Storage.RepairDelay,

@@ -42,6 +42,14 @@ func (g *growthEstimator) addSample(now time.Time, bytes int64) {
 	}
 }
 
+// computeBytesPerSecond returns the mean growth, or 0 if it is not known yet.
+func (g *growthEstimator) computeBytesPerSecond() float64 {
+	if len(g.history) == 0 || !g.newest.time.After(g.history[0].time) {
+		return 0
+	}
+	return float64(g.newest.bytes-g.history[0].bytes) / g.newest.time.Sub(g.history[0].time).Seconds()
+}
+
 // estimateDaysLeft returns the time in which the growth reaches capacityBytes, or nil if it never does
 // or the rate is not known yet.
 func (g *growthEstimator) estimateDaysLeft(capacityBytes int64, hasRetention bool) *float64 {

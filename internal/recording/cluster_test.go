@@ -52,14 +52,22 @@ type testNode struct {
 }
 
 func startCluster(t testing.TB, nodeCount int, config Config, adjustStore ...func(*store.Config)) *testCluster {
+	return startNodes(t, controltest.NewStore(), make([]control.NodeInfo, nodeCount), config, adjustStore...)
+}
+
+// startNodes sets the IDs and names of infos.
+func startNodes(t testing.TB, state *controltest.Store, infos []control.NodeInfo, config Config, adjustStore ...func(*store.Config)) *testCluster {
+	for index := range infos {
+		infos[index].ID, infos[index].Name = control.NodeID(index+1), fmt.Sprint("node", index)
+	}
 	config.InventoryInterval, config.RetentionInterval = 50*time.Millisecond, 50*time.Millisecond
 	config.ExportKey, config.Logger = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), slog.New(slog.DiscardHandler)
 	if config.FindCamera == nil {
 		config.FindCamera = func(id media.CameraID) (Camera, bool) { return Camera{Group: []string{"even", "odd"}[id%2]}, true }
 	}
-	c := &testCluster{t: t, config: config, meshes: meshtest.New(t, nodeCount), control: controltest.NewStore()}
-	for index := range nodeCount {
-		c.control.PutNode(control.NodeInfo{ID: control.NodeID(index + 1), Name: fmt.Sprint("node", index)})
+	c := &testCluster{t: t, config: config, meshes: meshtest.NewWithNodes(t, infos), control: state}
+	for _, info := range infos {
+		c.control.PutNode(info)
 		node := &testNode{storeConfig: store.Config{FS: vfs.NewMem(), Directories: []string{"/data"}, CommitInterval: pollInterval,
 			Logger: config.Logger}}
 		if config.ReadClocks != nil {
@@ -70,7 +78,7 @@ func startCluster(t testing.TB, nodeCount int, config Config, adjustStore ...fun
 		}
 		c.nodes = append(c.nodes, node)
 	}
-	for index := range nodeCount {
+	for index := range infos {
 		c.startNode(index)
 	}
 	return c

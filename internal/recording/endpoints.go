@@ -34,13 +34,15 @@ type endpoints struct {
 	// confirmArchived is archive.Archive.ConfirmArchived.
 	confirmArchived endpoint[archiveRequest[store.Inventory], store.Inventory]
 
-	coverage     subclusterEndpoint[media.CameraID, coveragePart]
-	excerpts     subclusterEndpoint[[]media.CameraID, map[media.CameraID]excerpt]
-	positions    subclusterEndpoint[positionRequest, positionResponse]
-	positionGaps subclusterEndpoint[positionGapRequest, map[media.CameraID]PositionGap]
-	deletion     subclusterEndpoint[deletionRequest, deletionPart]
-	evacuation   subclusterEndpoint[mesh.NodeID, NodeStatus]
-	removal      subclusterEndpoint[mesh.NodeID, deletionPart]
+	coverage      subclusterEndpoint[media.CameraID, coveragePart]
+	excerpts      subclusterEndpoint[[]media.CameraID, map[media.CameraID]excerpt]
+	positions     subclusterEndpoint[positionRequest, positionResponse]
+	positionGaps  subclusterEndpoint[positionGapRequest, map[media.CameraID]PositionGap]
+	deletion      subclusterEndpoint[deletionRequest, deletionPart]
+	evacuation    subclusterEndpoint[mesh.NodeID, NodeStatus]
+	removal       subclusterEndpoint[mesh.NodeID, deletionPart]
+	recorded      subclusterEndpoint[[]media.CameraID, []media.CameraID]
+	outsideCopies subclusterEndpoint[[]media.CameraID, outsideCopies]
 }
 
 type summaryResponse struct {
@@ -92,15 +94,17 @@ func (s *Service) registerEndpoints() {
 		unreadable:      registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
 		confirmArchived: registerArchiveEndpoint(s, "confirm", verificationTimeout, s.handleConfirmArchived),
 
-		coverage:     registerSubclusterEndpoint(s, "coverage", s.fetchCoveragePart),
-		excerpts:     registerSubclusterEndpoint(s, "excerpts", s.handleExcerpts),
-		positions:    registerSubclusterEndpoint(s, "positions", s.handlePositions),
-		positionGaps: registerSubclusterEndpoint(s, "position-gaps", s.handlePositionGaps),
-		deletion:     registerSubclusterEndpoint(s, "deletion", s.handleDeletion),
-		evacuation:   registerSubclusterEndpoint(s, "evacuation", s.handleEvacuation),
-		removal:      registerSubclusterEndpoint(s, "removal", s.handleRemoval),
+		coverage:      registerSubclusterEndpoint(s, "coverage", s.fetchCoveragePart),
+		excerpts:      registerSubclusterEndpoint(s, "excerpts", s.handleExcerpts),
+		positions:     registerSubclusterEndpoint(s, "positions", s.handlePositions),
+		positionGaps:  registerSubclusterEndpoint(s, "position-gaps", s.handlePositionGaps),
+		deletion:      registerSubclusterEndpoint(s, "deletion", s.handleDeletion),
+		evacuation:    registerSubclusterEndpoint(s, "evacuation", s.handleEvacuation),
+		removal:       registerSubclusterEndpoint(s, "removal", s.handleRemoval),
+		recorded:      registerSubclusterEndpoint(s, "recorded", s.handleRecorded),
+		outsideCopies: registerSubclusterEndpoint(s, "copies", s.handleOutsideCopies),
 	}
 	s.endpoints.coverage.isPoor = func(part coveragePart) bool { return part.IsPartitioned }
 	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)
-	m.Mux().HandleFunc("POST "+pathPrefix+copyFramesName, s.handleCopyFrames)
+	m.Mux().HandleFunc("POST "+pathPrefix+copyFramesName+"/{subcluster}", s.handleCopyFrames)
 }

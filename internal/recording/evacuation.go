@@ -83,6 +83,8 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	case !isStable:
 		status.EvacuationBlocker = blockerComparison
 		return status
+	case isNeeded && m.hasSuccessors:
+		status.EvacuationBlocker = "it holds footage that lacks two copies in another subcluster"
 	case isNeeded && m.countRemainingNodes() < 2:
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage", true
 	case lacksTarget && !m.canUploadsReplaceCopies() && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack }):
@@ -190,13 +192,14 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 		return deletion
 	}
 	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
+	m.updateOutsideCopies(ctx, view.catalog)
 	policy := s.buildPolicy()
 	result := compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.buildDeletionFilter())
 	m.updateLostDomain(result)
 	unlisted := m.findUnlistedFootage(m.allNodes[index], result)
 	verifyCtx, cancel := context.WithTimeout(ctx, memoryQueryTimeout)
 	defer cancel()
-	onlyCopies = s.removeVerified(verifyCtx, onlyCopies)
+	onlyCopies = s.removeVerified(verifyCtx, subtractInventory(onlyCopies, m.archive.outside.Received))
 	for camera, spans := range unlisted.spans {
 		onlyCopies[camera] = onlyCopies[camera].Add(spans...)
 	}

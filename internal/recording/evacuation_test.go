@@ -23,7 +23,10 @@ import (
 )
 
 func (c *testCluster) drainNode(index int) {
-	c.control.PutNode(control.NodeInfo{ID: control.NodeID(index + 1), Draining: true})
+	row, err := control.NodeSchema.Read(c.t.Context(), c.control, control.NodeID(index+1).String())
+	require.NoError(c.t, err)
+	row.Value.Draining = true
+	c.control.PutNode(row.Value)
 }
 
 func getNodeStatus(status Status, index int) NodeStatus {

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/media"
@@ -174,12 +176,21 @@ func (s *Service) handleCopyFrames(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), repairTransferTimeout)
 	defer cancel()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(repairTransferTimeout))
+	subcluster, err := strconv.ParseUint(r.PathValue("subcluster"), 10, 16)
+	if err == nil {
+		err = s.nodes.Bind(ctx, control.SubclusterID(subcluster), s.self)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	for reader := bufio.NewReaderSize(r.Body, transferBufferSize); ; {
 		frame, bounds, err := readCopy(reader)
 		if errors.Is(err, io.EOF) {
 			return
 		} else if err == nil {
 			err = s.config.Store.AppendCopy(ctx, frame, bounds)
+			s.reserve.addCopiedBytes(frame.EncodedSize())
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -190,11 +201,11 @@ func (s *Service) handleCopyFrames(w http.ResponseWriter, r *http.Request) {
 
 // copyToNode sends the frames that produce writes to target's store. They are durable once they appear
 // in its inventory. It returns the errors of the two sides separately.
-func (s *Service) copyToNode(ctx context.Context, target mesh.NodeID, produce func(*bufio.Writer) error) (sourceErr, targetErr error) {
+func (s *Service) copyToNode(ctx context.Context, target control.NodeInfo, produce func(*bufio.Writer) error) (sourceErr, targetErr error) {
 	body, pipe := io.Pipe()
 	result := make(chan error, 1)
 	go func() {
-		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target, pathPrefix+copyFramesName, body,
+		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target.ID, fmt.Sprint(pathPrefix, copyFramesName, "/", target.Subcluster), body,
 			func(io.Reader) error { return nil })
 		_ = body.Close()
 		result <- err

@@ -188,5 +188,6 @@ func (s *Service) handleInventory(ctx context.Context, cursor inventoryCursor) (
 	response.Subcluster, response.Disks, response.Archive = view.catalog.Subcluster, local.Disks(), s.buildArchiveReport()
 	response.Catalog = catalog{Nodes: view.catalog.Nodes, Released: view.catalog.Released, RepairedDisks: view.catalog.RepairedDisks}
 	response.IsIncomplete, response.IsVerificationPending = stored.IsIncomplete, verification.IsPending
+	response.SpareBytes = s.reserve.computeSpareBytes(sumFreeBytes(response.Disks))
 	return response, nil
 }

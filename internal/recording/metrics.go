@@ -3,13 +3,15 @@ package recording
 import (
 	"cmp"
 	"math"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 type metrics struct {
-	repairedBytes, repairErrors, replayedBytes, holderErrors, comparedCameras prometheus.Counter
+	repairedBytes, repairErrors, replayedBytes, holderErrors prometheus.Counter
+	comparedCameras                                          atomic.Uint64
 }
 
 func newMetrics(s *Service) *metrics {
@@ -48,11 +50,13 @@ func newMetrics(s *Service) *metrics {
 		func(a *ArchiveStatus) float64 { return a.LagSeconds })
 	addArchiveGauge("missing_objects", "Objects of the archive that are missing or damaged.",
 		func(a *ArchiveStatus) float64 { return float64(a.MissingObjectCount) })
-	return &metrics{
-		repairedBytes:   newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
-		repairErrors:    newCounter("repair_errors_total", "Repair transfers that failed."),
-		replayedBytes:   newCounter("replayed_bytes_total", "Bytes read for replays and exports that this node served."),
-		comparedCameras: newCounter("compared_cameras_total", "Cameras whose copies this node has compared."),
-		holderErrors:    newCounter("holder_errors_total", "Reads for replay or export that one holder could not complete."),
+	m := &metrics{
+		repairedBytes: newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
+		repairErrors:  newCounter("repair_errors_total", "Repair transfers that failed."),
+		replayedBytes: newCounter("replayed_bytes_total", "Bytes read for replays and exports that this node served."),
+		holderErrors:  newCounter("holder_errors_total", "Reads for replay or export that one holder could not complete."),
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "compared_cameras_total", Help: "Cameras whose copies this node has compared."},
+		func() float64 { return float64(m.comparedCameras.Load()) })
+	return m
 }

@@ -36,6 +36,8 @@ type monitor struct {
 	uniqueBytes int64
 	// isLostDomainSpread is set while the absent nodes are in one domain, and no camera has a pair among them.
 	isLostDomainSpread bool
+	// hasSuccessors is set while other subclusters take the footage of this one.
+	hasSuccessors bool
 }
 
 func newMonitor(s *Service) *monitor {
@@ -96,8 +98,19 @@ func (m *monitor) compare(cameras, changed cameraSet, isAll bool, previous catal
 		m.dueCameras = cameras
 	}
 	m.comparisonTime = time.Since(start)
-	s.metrics.comparedCameras.Add(float64(len(cameras)))
+	s.metrics.comparedCameras.Add(uint64(len(cameras)))
 	return result
+}
+
+// updateOutsideCopies reports whether this subcluster is, or has just been, drained into others.
+func (m *monitor) updateOutsideCopies(ctx context.Context, previous catalog) bool {
+	hadSuccessors := m.hasSuccessors
+	if m.hasSuccessors = len(m.service.listSuccessors()) > 0; !m.hasSuccessors {
+		m.archive.outside = outsideCopies{}
+	} else if cameras := listAllCameras(m.nodes, previous); len(cameras) > 0 {
+		m.archive.outside = m.service.fetchOutsideCopies(ctx, cameras, m.archive.outside)
+	}
+	return m.hasSuccessors || hadSuccessors
 }
 
 // updateLostDomain reports whether the nodes that are absent and not released are several of one domain.
@@ -143,6 +156,9 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 		cameras, isAll = listAllCameras(m.nodes, previous.catalog), true
 		cameras.addAll(maps.Keys(m.archive.ExpiredBefore))
 	}
+	if m.updateOutsideCopies(ctx, previous.catalog) {
+		cameras, isAll = listAllCameras(m.nodes, previous.catalog), true
+	}
 	result := m.compare(cameras, changed, isAll, previous.catalog)
 	if len(cameras) > 0 || previous.nodes == nil {
 		view.catalogVersion++
@@ -183,6 +199,7 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 			view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
 		}
 	}
+	s.reserve.addSample(time.Now(), s.config.Store.GetAppendedBytes(), result.singleDomainBytes > 0 || hasLostDomain(m.nodes))
 	m.previousRoundAt = startedAt
 	s.latest.Store(view)
 	m.logChange(previous.status, view.status)

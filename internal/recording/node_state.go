@@ -40,8 +40,10 @@ func (n *nodeState) id() mesh.NodeID { return n.info.ID }
 func (n *nodeState) isPermanent() bool { return n.isPresent && n.info.IsServing() }
 
 // sumFreeBytes is positive if a disk of the node accepts frames.
-func (n *nodeState) sumFreeBytes() (total int64) {
-	for _, disk := range n.disks {
+func (n *nodeState) sumFreeBytes() int64 { return sumFreeBytes(n.disks) }
+
+func sumFreeBytes(disks []store.DiskStatus) (total int64) {
+	for _, disk := range disks {
 		if !disk.Failed && !disk.Stalled && !disk.Full {
 			total += max(disk.FreeBytes, 1)
 		}

@@ -20,7 +20,7 @@ type outageTracker struct {
 
 func newOutageTracker(m *mesh.Mesh) *outageTracker {
 	t := &outageTracker{mesh: m, startedAt: time.Now(), lostAt: map[mesh.NodeID]time.Time{}}
-	m.OnPeerChange(func(peer mesh.PeerState) {
+	m.OnNodeChange(func(peer mesh.PeerState) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if node := peer.Member.Node; peer.Reachable {

@@ -66,12 +66,13 @@ func listAllCameras(nodes []*nodeState, previous catalog) cameraSet {
 // deletionFilter removes from missing the frames of camera that retention may have deleted.
 type deletionFilter func(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet
 
-// archiveState is the archive's part in a comparison.
+// archiveState is the part in a comparison of the archive, and of the subclusters to which this one is drained.
 type archiveState struct {
 	// Spans is nil in a cluster without an archive.
 	archive.Inventory
 	// replacesCopies is set if an archived frame needs no copy on a node.
 	replacesCopies bool
+	outside        outsideCopies
 }
 
 // compareInventories is compareCameras for all cameras.
@@ -130,6 +131,9 @@ func compareCameras(
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
+		if c.received = archived.outside.Received[camera]; len(c.received) > 0 {
+			c.replaced = slices.Clone(c.replaced).Add(archived.outside.Replicated[camera]...)
+		}
 		deleted := store.Expiry{Before: result.ExpiredBefore[camera]}
 		c.expiry.Estimates = listEstimates(nodes, camera)
 		result.markNeededNodes(c, result.addCopies(c, self))
@@ -142,7 +146,7 @@ func compareCameras(
 			for _, inventory := range inventories {
 				missing = missing.Add(inventory[camera]...)
 			}
-			missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
+			missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...).Remove(c.received...)
 			result.markOpen(camera, missing)
 			return filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt)
 		}
@@ -211,8 +215,8 @@ type cameraCopies struct {
 	camera  media.CameraID
 	holders []*nodeState
 	expiry  store.Expiry
-	// replaced are the frames that need no copy because they are archived.
-	replaced store.SpanSet
+	// replaced are the frames that need no copy because they are archived, or have two in another subcluster. received have at least one there.
+	replaced, received store.SpanSet
 	// writableDomains are the failure domains that can take a copy, and expectedDomains those of the nodes that are expected back.
 	writableDomains, expectedDomains []string
 	hasSeveralDomains                bool
@@ -249,7 +253,7 @@ func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.S
 		if holder.id() == self {
 			present := c
 			present.expectedDomains = nil // A copy for such a domain has no target yet.
-			if toCopy := c.removeExpectedCopies(present.findDeficit(holder)); len(toCopy) > 0 {
+			if toCopy := c.removeExpectedCopies(present.findDeficit(holder)).Remove(c.received...); len(toCopy) > 0 {
 				r.toCopy[c.camera] = toCopy
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -39,14 +40,14 @@ const (
 func (s *Service) runRepair(ctx context.Context) {
 	m := newMonitor(s)
 	r := repairer{
-		service: s, failedTargets: map[mesh.NodeID]bool{},
+		service: s, failedTargets: map[mesh.NodeID]bool{}, links: map[string]*linkPacer{},
 		limiter: rate.NewLimiter(rate.Limit(s.config.RepairBytesPerSecond), maxRepairChunkBytes),
 	}
 	var passes sync.WaitGroup
 	defer passes.Wait()
 	var passDone chan struct{} // nil while no pass runs
 	for round := 0; ; round++ {
-		toCopy, _ := m.runRound(ctx)
+		toCopy, toSpread := m.runRound(ctx)
 		interval := s.config.InventoryInterval
 		if round < startupRoundCount && !s.latest.Load().isCaughtUp {
 			interval /= startupSpeedFactor
@@ -58,8 +59,8 @@ func (s *Service) runRepair(ctx context.Context) {
 			passes.Go(func() {
 				defer close(done)
 				s.pruneExpiredFrames(ctx)
-				if len(toCopy) > 0 {
-					r.runPass(ctx, r.planTasks(ctx, toCopy, nodes))
+				if len(toCopy)+len(toSpread) > 0 {
+					r.runPass(ctx, r.planPass(ctx, toCopy, toSpread, nodes))
 				}
 			})
 		}
@@ -81,118 +82,51 @@ func (s *Service) runRepair(ctx context.Context) {
 type repairer struct {
 	service *Service
 	limiter *rate.Limiter
+	// links has the pacer of each other failure domain. Only runPass uses the map.
+	links map[string]*linkPacer
 
 	mutex sync.Mutex
 	// failedTargets are the nodes that refused a transfer in the current pass. The next avoids them.
 	failedTargets map[mesh.NodeID]bool
 }
 
-type repairTask struct {
-	store.Span
-	camera media.CameraID
-	target mesh.NodeID
-	expiry store.Expiry
-}
-
-// splitNewest returns the newest chunkBytes of t, and leaves the rest in t. Sizes and times are prorated.
-func (t *repairTask) splitNewest(chunkBytes int64) repairTask {
-	share := min(float64(chunkBytes)/float64(max(t.Bytes, 1)), 1)
-	chunk := *t
-	chunk.Sequences.Start = t.Sequences.End - max(media.Sequence(share*float64(t.Sequences.Len())), 1)
-	chunk.Bytes = min(t.Bytes, chunkBytes)
-	t.Sequences.End, t.Bytes = chunk.Sequences.Start, t.Bytes-chunk.Bytes
-	t.Time.End -= media.Timestamp(share * float64(t.Time.End-t.Time.Start))
-	return chunk
-}
-
-func compareByEndTime(a, b repairTask) int { return cmp.Compare(a.Time.End, b.Time.End) }
-
-// planTasks returns a task for each unexpired span of toCopy that has a target, oldest first.
-func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes []*nodeState) (tasks []repairTask) {
-	s := r.service
-	avoided := maps.Clone(r.failedTargets)
-	clear(r.failedTargets)
-	source := nodes[slices.IndexFunc(nodes, func(node *nodeState) bool { return node.id() == s.self })]
-	policy, histories := s.buildPolicy(), s.config.Store.ListHistories()
-	for camera, spans := range toCopy {
-		expiry := policy(camera)
-		expiry.Estimates = slices.Concat(histories[camera].Estimates, listEstimates(nodes, camera))
-		if spans = removeExpired(spans, s.extendHolds(ctx, camera, expiry, false)); len(spans) == 0 {
-			continue
-		}
-		// With a stale bound, this node would keep sending frames that the other node keeps deleting.
-		expiry = s.extendHolds(ctx, camera, expiry, true)
-		spans, expiry = removeExpired(spans, expiry), addDeletionMargin(expiry)
-		for _, span := range spans {
-			if target := selectTarget(nodes, source, avoided, camera, span.Sequences); target != 0 {
-				tasks = append(tasks, repairTask{span, camera, target, expiry})
-			}
-		}
-	}
-	slices.SortFunc(tasks, compareByEndTime)
-	return tasks
-}
-
-// computeRank orders candidates by preferences, of which the first is the most important.
-func computeRank(preferences ...bool) (rank int) {
-	for _, isPreferred := range preferences {
-		if rank *= 2; isPreferred {
-			rank++
-		}
-	}
-	return rank
-}
-
-// selectTarget returns the node for the next copy of sequences, or 0. In order of importance it prefers
-// a node that is not avoided, one without an unreadable copy, which only a whole extent can replace, one in another
-// failure domain, and one that has the adjacent frames, which keeps spans few.
-// Hashing by free space decides among the rest, so all nodes share a repair.
-func selectTarget(
-	nodes []*nodeState, source *nodeState, avoided map[mesh.NodeID]bool, camera media.CameraID, sequences media.SequenceRange,
-) (target mesh.NodeID) {
-	bestRank, bestScore := 0, 0.0
-	for _, node := range nodes {
-		freeBytes := node.sumFreeBytes()
-		if node == source || !node.isPermanent() || freeBytes == 0 {
-			continue
-		}
-		rank := computeRank(
-			!avoided[node.id()],
-			len(node.unreadable[camera].Overlapping(sequences)) == 0,
-			!source.info.IsServing() || node.info.FailureDomain != source.info.FailureDomain,
-			len(node.current[camera].Overlapping(media.SequenceRange{Start: max(sequences.Start, 1) - 1, End: sequences.End + 1})) > 0,
-		)
-		if score := store.ScorePlacement(camera, uint64(node.id())<<16, float64(freeBytes)); rank > bestRank || rank == bestRank &&
-			score > bestScore {
-			target, bestRank, bestScore = node.id(), rank, score
-		}
-	}
-	return target
-}
-
-// runPass copies chunks of tasks, newest footage first, for up to repairPassDuration.
-func (r *repairer) runPass(ctx context.Context, tasks []repairTask) {
+// runPass copies chunks of the plan's tasks, the most urgent first, for up to repairPassDuration.
+func (r *repairer) runPass(ctx context.Context, plan repairPlan) {
 	var group errgroup.Group
 	group.SetLimit(len(r.service.config.Store.Disks()) + 1)
-	chunkBytes := min(maxRepairChunkBytes, r.service.config.RepairBytesPerSecond)
-	for start := time.Now(); len(tasks) > 0 && time.Since(start) < repairPassDuration; {
+	for start, tasks := time.Now(), plan.tasks; len(tasks) > 0 && time.Since(start) < repairPassDuration; {
 		rest := tasks[len(tasks)-1]
-		chunk := rest.splitNewest(chunkBytes)
-		if tasks = tasks[:len(tasks)-1]; r.hasFailed(chunk.target) {
+		link, chunkBytes := r.findLink(rest.target), min(maxRepairChunkBytes, r.service.config.RepairBytesPerSecond)
+		if link != nil {
+			chunkBytes = min(chunkBytes, int64(link.limiter.Limit())+1)
+		}
+		if rest.canWait {
+			chunkBytes = min(chunkBytes, plan.spareBytes[rest.target.ID])
+		}
+		if tasks = tasks[:len(tasks)-1]; chunkBytes <= 0 || r.hasFailed(rest.target.ID) {
 			continue
 		}
-		if rest.Sequences.Len() > 0 {
-			index, _ := slices.BinarySearchFunc(tasks, rest, compareByEndTime)
+		chunk := rest.splitNewest(chunkBytes)
+		if plan.spareBytes[chunk.target.ID] -= chunk.Bytes; rest.Sequences.Len() > 0 {
+			index, _ := slices.BinarySearchFunc(tasks, rest, compareByUrgency)
 			tasks = slices.Insert(tasks, index, rest)
 		}
 		if r.limiter.WaitN(ctx, int(chunk.Bytes)) != nil {
 			break
 		}
-		group.Go(func() error { return r.copyChunk(ctx, chunk) })
+		group.Go(func() error { return r.copyChunk(ctx, chunk, link) })
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {
 		r.service.config.Logger.Warn("repair transfer failed and will be repeated", "error", err)
 	}
+}
+
+// findLink returns nil for a target in this node's failure domain.
+func (r *repairer) findLink(target control.NodeInfo) *linkPacer {
+	if self, _ := r.service.nodes.Get(r.service.self); self.FailureDomain != target.FailureDomain && r.links[target.FailureDomain] == nil {
+		r.links[target.FailureDomain] = newLinkPacer(r.service.config.RepairBytesPerSecond)
+	}
+	return r.links[target.FailureDomain]
 }
 
 func (r *repairer) hasFailed(target mesh.NodeID) bool {
@@ -201,24 +135,43 @@ func (r *repairer) hasFailed(target mesh.NodeID) bool {
 	return r.failedTargets[target]
 }
 
-func (r *repairer) copyChunk(ctx context.Context, chunk repairTask) error {
-	s := r.service
+func (r *repairer) copyChunk(ctx context.Context, chunk repairTask, link *linkPacer) error {
+	s, start := r.service, time.Now()
 	ctx, cancel := context.WithTimeout(ctx, repairTransferTimeout)
 	defer cancel()
-	sentBytes := 0
+	if chunk.target.Subcluster != s.getSubcluster() {
+		s.config.Mesh.OpenLink(chunk.target.ID) // Its heartbeats measure the queue.
+		if s.needsListing(chunk.camera, chunk.target.Subcluster) {
+			if err := s.config.Records.AddFootageSubclusters(ctx, chunk.camera, chunk.target.Subcluster); err != nil {
+				return err
+			}
+		}
+	}
+	sentBytes, getQueueDelay := 0, func() time.Duration { return s.config.Mesh.GetQueueDelay(chunk.target.ID) }
 	sourceErr, targetErr := s.copyToNode(ctx, chunk.target, func(writer *bufio.Writer) error {
-		return s.config.Store.ReadFrames(ctx, chunk.camera, chunk.Sequences, store.PriorityBackground, func(frame media.Frame) error {
+		err := s.config.Store.ReadFrames(ctx, chunk.camera, chunk.Sequences, store.PriorityBackground, func(frame media.Frame) error {
 			if span := store.NewSpan(&frame); chunk.expiry.Covers(span) {
 				s.expiredFrames.addFrame(chunk.camera, span, chunk.expiry)
 				return nil
 			}
+			if link != nil {
+				if sentBytes > 0 && time.Since(start) > repairPassDuration {
+					return errReadEnded // The link's rate has fallen since the chunk was cut.
+				} else if err := link.waitForBytes(ctx, frame.EncodedSize(), getQueueDelay); err != nil {
+					return err
+				}
+			}
 			sentBytes += frame.EncodedSize()
 			return writeCopy(writer, &frame, chunk.expiry.Estimates)
 		})
+		if errors.Is(err, errReadEnded) {
+			return nil
+		}
+		return err
 	})
 	if targetErr != nil {
 		r.mutex.Lock()
-		r.failedTargets[chunk.target] = true
+		r.failedTargets[chunk.target.ID] = true
 		r.mutex.Unlock()
 	} else {
 		s.metrics.repairedBytes.Add(float64(sentBytes))

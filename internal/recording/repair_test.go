@@ -97,7 +97,7 @@ func TestTargetSelection(t *testing.T) {
 	countTargets := func(avoided map[mesh.NodeID]bool) map[mesh.NodeID]int {
 		counts := map[mesh.NodeID]int{}
 		for camera := range media.CameraID(1000) {
-			counts[selectTarget(nodes, nodes[0], avoided, camera, stream.Sequences(10, 20))]++
+			counts[selectTarget(nodes, nodes[0], avoided, camera, stream.Sequences(10, 20)).ID]++
 		}
 		return counts
 	}

@@ -47,6 +47,8 @@ type Config struct {
 	// FindCamera returns a camera from a cache of Control. Footage of a camera for which it returns
 	// false is never deleted.
 	FindCamera func(media.CameraID) (Camera, bool)
+	// Records is required in a cluster with several subclusters.
+	Records RecordEditor
 	// ReadClocks defaults to the monotonic clock and the cluster time of Mesh.
 	ReadClocks func() ClockReading
 	// ReadUptime identifies the host's boot. An empty bootID, the default, means that it is unknown.
@@ -124,6 +126,7 @@ type Service struct {
 	verification  atomic.Pointer[archiveVerification]
 	expiredFrames expiredFrames
 	inventoryLog  *inventoryLog
+	reserve       spaceReserve
 
 	archive            *archive.Archive
 	archiveRevision    atomic.Int64
@@ -204,6 +207,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.runRepair(ctx) })
 	group.Go(func() { s.runDrainVerification(ctx) })
+	group.Go(func() { s.runFootageLists(ctx) })
 	group.Go(func() { s.runRetention(ctx) })
 	group.Go(func() { s.runCheckpoints(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })

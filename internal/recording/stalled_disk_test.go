@@ -100,6 +100,6 @@ func TestRepairAvoidsANodeWithAnUnreadableCopy(t *testing.T) {
 		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1}}})
 	}
 	nodes[1].current, nodes[1].unreadable = store.Inventory{1: collectSpans(stream.Frames(0, 10))}, store.Inventory{1: collectSpans(stream.Frames(10, 20))}
-	require.EqualValues(t, 3, selectTarget(nodes, nodes[0], nil, 1, stream.Sequences(10, 15)))
-	require.EqualValues(t, 2, selectTarget(nodes[:2], nodes[0], nil, 1, stream.Sequences(10, 15)))
+	require.EqualValues(t, 3, selectTarget(nodes, nodes[0], nil, 1, stream.Sequences(10, 15)).ID)
+	require.EqualValues(t, 2, selectTarget(nodes[:2], nodes[0], nil, 1, stream.Sequences(10, 15)).ID)
 }

@@ -52,6 +52,10 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 	} else {
 		status.RepairProgress -= float64(result.underReplicatedBytes) / float64(m.peakUnderReplicatedBytes)
 	}
+	lacksSpace := func(node *nodeState) bool { return !node.isPermanent() || node.spareBytes == 0 }
+	if hasLostDomain(m.nodes) && len(slices.DeleteFunc(slices.Clone(m.nodes), lacksSpace)) < 2 {
+		status.DeferredBytes = result.underReplicatedBytes
+	}
 	unknownCount := 0
 	for _, node := range m.nodes {
 		if node.current == nil {

@@ -43,9 +43,7 @@ func (s *Service) listSubclusters() []control.SubclusterID {
 }
 
 // hasQuorum reports whether this node's mirror follows the control state. An election does not change the result.
-func (s *Service) hasQuorum() bool {
-	return !mesh.LacksMostVoters(s.self, s.nodes.List(), s.config.Mesh.Peers())
-}
+func (s *Service) hasQuorum() bool { return !s.config.Mesh.LacksMostVoters() }
 
 // footageLocator finds the subclusters to ask about cameras, for one state of the node table.
 type footageLocator struct {
@@ -87,7 +85,8 @@ func (s *Service) listDelegates(subcluster control.SubclusterID) []mesh.NodeID {
 	}
 	candidates, usedDomains := control.FilterSubcluster(s.nodes.List(), subcluster), map[control.Domain]bool{}
 	rank := func(node control.NodeInfo) int {
-		return computeRank(s.config.Mesh.IsReachable(node.ID), !usedDomains[node.GetDomain()], node.IsServing(), node.GetDomain() == self.GetDomain())
+		state := s.config.Mesh.GetNodeState(node.ID)
+		return computeRank(state.Reachable, !state.Health.Degraded, !usedDomains[node.GetDomain()], node.IsServing(), node.GetDomain() == self.GetDomain())
 	}
 	var delegates []mesh.NodeID
 	for len(candidates) > 0 && len(delegates) < maxDelegates {

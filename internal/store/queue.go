@@ -61,6 +61,13 @@ func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
 	return err
 }
 
+// GetAppendedBytes returns the size of all frames that Append has accepted.
+func (s *Store) GetAppendedBytes() int64 {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	return s.appendedBytes
+}
+
 // AppendCopy queues a frame that repair copies from another node. It waits while half of the buffer
 // is in use, so that it never causes Append to fail. The frame is not reported to Config.OnCommit;
 // it appears in the Inventory once it is durable. bounds is its Estimate.Bounds on the other node, or zero.
@@ -114,6 +121,9 @@ func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitByt
 	}
 	d.queue.bytes += size
 	s.bufferedBytes += size
+	if frame.epoch != repairEpoch {
+		s.appendedBytes += int64(frame.EncodedSize())
+	}
 	if d.queue.bytes*3*int64(len(s.disks)) >= s.config.BufferBytes {
 		wait.Notify(d.commitRequests)
 	}

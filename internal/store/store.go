@@ -26,6 +26,7 @@ type Store struct {
 	queueMutex      sync.Mutex
 	bufferedBytes   int64
 	lastBatchLength int
+	appendedBytes   int64
 }
 
 // Open recovers the data directories, creating those that do not exist. A directory that cannot be

@@ -20,6 +20,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"example.com/fieldcam/internal/envproxy"
 )
 
 const (
@@ -72,6 +74,7 @@ func New(options Options) (*S3, error) {
 	httpClient := &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
+			Proxy:               envproxy.FindProxy,
 			DialContext:         (&net.Dialer{Control: limitUnsentBytes}).DialContext,
 			TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs},
 			MaxIdleConnsPerHost: maxIdleConnections,
