@@ -81,6 +81,9 @@ type Config struct {
 type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
+	Links() []mesh.PeerState
+	ListNodeStates() []mesh.PeerState
+	GetNodeState(node mesh.NodeID) mesh.PeerState
 	ClockOffsets() map[mesh.NodeID]time.Duration
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }

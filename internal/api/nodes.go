@@ -122,12 +122,12 @@ func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool)
 func (s *Server) collectEvents(ctx context.Context, node control.NodeInfo) bool {
 	if node.ID == s.Mesh.Self().Node {
 		s.Audit.WaitUntilDurable(ctx)
-		return slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
+		return s.reachesAnyNode()
 	}
 	if coverage, err := s.Audit.CollectEvents(ctx, audit.Recorded); err == nil && !coverage.IsLocal && !slices.Contains(coverage.Unreachable, node.ID) {
 		return true
 	}
-	if slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Member.Node == node.ID && peer.WentSilent }) {
+	if s.Mesh.GetNodeState(node.ID).WentSilent {
 		return false
 	}
 	connection, err := (&net.Dialer{Timeout: portProbeTimeout}).DialContext(ctx, "tcp", node.MeshAddress)

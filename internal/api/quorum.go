@@ -10,7 +10,11 @@ import (
 var errIsolated = apierror.Errorf(apierror.Unavailable, "the node reaches no other node")
 
 func (s *Server) isIsolated() bool {
-	return len(s.Nodes.List()) > 1 && !slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
+	return len(s.Nodes.List()) > 1 && !s.reachesAnyNode()
+}
+
+func (s *Server) reachesAnyNode() bool {
+	return slices.ContainsFunc(s.Mesh.Links(), func(peer mesh.PeerState) bool { return peer.Reachable })
 }
 
 // lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port,
@@ -20,5 +24,5 @@ func (s *Server) lacksQuorum() bool {
 }
 
 func (s *Server) lacksMostVoters() bool {
-	return mesh.LacksMostVoters(s.Mesh.Self().Node, s.Nodes.List(), s.Mesh.Peers())
+	return mesh.LacksMostVoters(s.Mesh.Self().Node, s.Nodes.List(), s.Mesh.Links())
 }

@@ -29,6 +29,7 @@ type clusterState struct {
 
 func (s *clusterState) Self() mesh.Member       { return mesh.Member{Node: 1} }
 func (s *clusterState) Peers() []mesh.PeerState { return s.peers }
+func (s *clusterState) Links() []mesh.PeerState { return s.peers }
 
 func (s *clusterState) ClockOffsets() map[mesh.NodeID]time.Duration { return s.clockOffsets }
 

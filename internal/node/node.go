@@ -173,5 +173,5 @@ func (n *node) getHealth() mesh.Health {
 
 // lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port.
 func (n *node) lacksQuorum() bool {
-	return !n.cluster.HasQuorum() || mesh.LacksMostVoters(n.mesh.Self().Node, n.cluster.Nodes().List(), n.mesh.Peers())
+	return !n.cluster.HasQuorum() || n.mesh.LacksMostVoters()
 }
