@@ -564,6 +564,23 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Return the public key that verifies exports.
       x-role: viewer
+  /api/v1/failure-domains/{domain}/draining:
+    put:
+      parameters:
+        - $ref: "#/components/parameters/path.domain"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/DrainRequest"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Start or cancel the draining of all nodes of a failure domain. Requires all camera groups.
+      x-role: administrator
   /api/v1/footage-requests:
     get:
       parameters:
@@ -1164,6 +1181,13 @@ components:
       description: The name of a user or an API token.
       in: path
       name: account
+      required: true
+      schema:
+        type: string
+    path.domain:
+      description: A failure domain.
+      in: path
+      name: domain
       required: true
       schema:
         type: string

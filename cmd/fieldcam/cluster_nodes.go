@@ -20,19 +20,26 @@ const (
 func init() { nodeCommand.AddCommand(newDrainCommand(), newRemoveNodeCommand()) }
 
 func newDrainCommand() *cobra.Command {
-	var cancel bool
+	var cancel, isDomain bool
 	const summary = "Move a node's cameras, recordings and vote to the other nodes, and wait for that"
-	command := newClientCommand("drain NODE", summary, cobra.ExactArgs(1), func(in invocation) error {
-		node, _, err := in.findNode()
-		if err != nil {
-			return err
+	command := newClientCommand("drain NODE | --domain DOMAIN", summary, cobra.ExactArgs(1), func(in invocation) error {
+		name, setDraining := in.arguments[0], in.client.DrainFailureDomain
+		isDrained := func(node client.NodeStatus) bool { return node.FailureDomain == name }
+		if !isDomain {
+			node, err := in.findNode()
+			if err != nil {
+				return err
+			}
+			name, setDraining = node.Name, in.client.DrainNode
+			isDrained = func(node client.NodeStatus) bool { return node.Name == name }
 		}
-		if cancel {
-			return in.printConfirmation(in.client.DrainNode(in.ctx, node.Name, false), "%s is back in service.", node.Name)
+		if err := setDraining(in.ctx, name, !cancel); err != nil || cancel {
+			return in.printConfirmation(err, "%s is back in service.", name)
 		}
-		return in.printConfirmation(in.drainNode(node.Name), "%s is drained and can be removed.", node.Name)
+		return in.printConfirmation(in.waitUntilDrained(name, isDrained), "%s is drained and can be removed.", name)
 	})
 	command.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")
+	command.Flags().BoolVar(&isDomain, "domain", false, "the argument is a failure domain, such as a site; drain all its nodes")
 	return command
 }
 
@@ -40,7 +47,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	var force bool
 	const summary = "Remove a drained node from the cluster"
 	command := newDeletingCommand("remove NODE", summary, cobra.ExactArgs(1), func(in invocation, options ...client.DeletionOption) error {
-		node, _, err := in.findNode()
+		node, err := in.findNode()
 		if err != nil {
 			return err
 		}
@@ -51,45 +58,52 @@ func newRemoveNodeCommand() *cobra.Command {
 	return command
 }
 
-// findNode returns the node that the first argument names, and the status that lists it.
-func (in invocation) findNode() (client.NodeStatus, client.Status, error) {
+// findNode returns the node that the first argument names.
+func (in invocation) findNode() (client.NodeStatus, error) {
 	status, err := in.client.GetStatus(in.ctx)
 	if err != nil {
-		return client.NodeStatus{}, status, err
+		return client.NodeStatus{}, err
 	}
 	index := slices.IndexFunc(status.Nodes, func(node client.NodeStatus) bool { return strings.EqualFold(node.Name, in.arguments[0]) })
 	if index < 0 {
-		return client.NodeStatus{}, status, fmt.Errorf("no node is named %q; `fieldcam status` lists the nodes", in.arguments[0])
+		return client.NodeStatus{}, fmt.Errorf("no node is named %q; `fieldcam status` lists the nodes", in.arguments[0])
 	}
-	return status.Nodes[index], status, nil
+	return status.Nodes[index], nil
 }
 
-func (in invocation) drainNode(name string) error {
-	if err := in.client.DrainNode(in.ctx, name, true); err != nil {
-		return err
-	}
+// waitUntilDrained waits for the nodes that isSelected accepts. name is that of the node or the domain.
+func (in invocation) waitUntilDrained(name string, isSelected func(client.NodeStatus) bool) error {
 	in.PrintErrf("Draining %s. This goes on if you interrupt the command.\n", name)
 	progress := rate.Sometimes{Interval: drainProgressInterval}
-	for wasDraining := false; ; {
-		node, status, err := in.findNode()
-		wasDraining = wasDraining || node.Draining
-		switch {
-		case err != nil:
+	for wasDraining := false; ; time.Sleep(drainPollInterval) {
+		status, err := in.client.GetStatus(in.ctx)
+		if err != nil {
 			return err
-		case wasDraining && !node.Draining && status.HasQuorum:
+		}
+		nodes := slices.DeleteFunc(status.Nodes, func(node client.NodeStatus) bool { return !isSelected(node) })
+		if len(nodes) == 0 {
+			return fmt.Errorf("%s has been removed from the cluster", name)
+		}
+		isDraining := !slices.ContainsFunc(nodes, func(node client.NodeStatus) bool { return !node.Draining })
+		if wasDraining && !isDraining && status.HasQuorum {
 			return fmt.Errorf("the drain of %s was canceled", name)
-		case node.Draining && node.Evacuated && !node.Voter:
+		}
+		wasDraining = wasDraining || isDraining
+		pending := slices.DeleteFunc(nodes, func(node client.NodeStatus) bool { return node.Draining && node.Evacuated && !node.Voter })
+		if len(pending) == 0 {
 			return nil
+		}
+		stuckIndex := slices.IndexFunc(pending, func(node client.NodeStatus) bool { return node.EvacuationStuck })
+		switch node := pending[max(stuckIndex, 0)]; {
 		case node.EvacuationStuck:
 			return fmt.Errorf("%s stays draining but is not evacuated: %s; restore the missing nodes and disks, or run `fieldcam node remove --force %s`",
-				name, node.EvacuationBlocker, name)
+				node.Name, node.EvacuationBlocker, node.Name)
 		case status.Storage.UnderReplicatedBytes > 0:
 			progress.Do(func() { in.PrintErrf("%s left to copy.\n", formatByteCount(status.Storage.UnderReplicatedBytes)) })
 		case node.EvacuationBlocker != "":
 			progress.Do(func() { in.PrintErrf("Waiting: %s.\n", node.EvacuationBlocker) })
 		case node.Draining && node.Voter:
-			progress.Do(func() { in.PrintErrln("Waiting: no other node has taken over its vote yet.") })
+			progress.Do(func() { in.PrintErrf("Waiting: no other node has taken over the vote of %s yet.\n", node.Name) })
 		}
-		time.Sleep(drainPollInterval)
 	}
 }

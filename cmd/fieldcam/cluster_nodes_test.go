@@ -34,6 +34,6 @@ func TestDrainEndsWhenItIsCanceled(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	in := invocation{Command: &cobra.Command{}, ctx: ctx, client: api, arguments: []string{"node1"}}
-	require.EqualError(t, in.drainNode("node1"), "the drain of node1 was canceled")
+	require.EqualError(t, in.waitUntilDrained("node1", func(client.NodeStatus) bool { return true }), "the drain of node1 was canceled")
 	require.EqualValues(t, 3, statusCount.Load())
 }

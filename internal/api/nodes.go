@@ -64,6 +64,15 @@ func (s *Server) drainNode(c *call, request client.DrainRequest) (noContent, err
 		name, request.Draining))
 }
 
+func (s *Server) drainDomain(c *call, request client.DrainRequest) (noContent, error) {
+	if err := c.requireAllGroups(); err != nil {
+		return noContent{}, err
+	}
+	domain := c.request.PathValue("domain")
+	return c.auditSuccess(s.Nodes.SetDomainDraining(c.ctx, domain, request.Draining), "node.drain", nil,
+		fmt.Sprintf("all nodes of %s, draining: %t", domain, request.Draining))
+}
+
 func (s *Server) removeNode(c *call) (noContent, error) {
 	name, isForced := c.request.PathValue("node"), c.query.readBool("force")
 	if c.query.err != nil {

@@ -121,6 +121,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},
 		{"GET /api/v1/status", viewer, serveJSON(s.getStatus)},
 		{"PUT /api/v1/nodes/{node}/draining", administrator, commitAs("node.drain", exchangeJSON(s.drainNode))},
+		{"PUT /api/v1/failure-domains/{domain}/draining", administrator, commitAs("node.drain", exchangeJSON(s.drainDomain))},
 		{"DELETE /api/v1/nodes/{node}", administrator,
 			commitAs("node.remove", serveJSON(s.removeNode, "force", confirmationParameter, "deletion_token"))},
 	}

@@ -109,6 +109,7 @@ var routeCases = []struct {
 	{"GET /api/v1/audit.csv", "", administrator, 200, 200},
 	{"GET /debug/pprof/{profile}", "", administrator, 200, 403},
 	{"PUT /api/v1/nodes/{node}/draining", ` {"draining":false}`, administrator, 204, 403},
+	{"PUT /api/v1/failure-domains/{domain}/draining", ` {"draining":false}`, administrator, 404, 403}, // No node declares a domain.
 	{"DELETE /api/v1/nodes/{node}", "", administrator, 409, 403}, // The node is not drained.
 }
 

@@ -37,13 +37,23 @@ var (
 
 // SetDraining starts or cancels the draining of the node called name.
 func (t *NodeTable) SetDraining(ctx context.Context, name string, draining bool) error {
-	return t.changeNode(ctx, name, func(node NodeInfo, otherServingCount int) (Op, error) {
+	return t.changeNodes(ctx, selectByName(name), newDrainChange(draining))
+}
+
+// SetDomainDraining is SetDraining for all nodes of a declared failure domain, in one commit.
+func (t *NodeTable) SetDomainDraining(ctx context.Context, domain string, draining bool) error {
+	isInDomain := func(node NodeInfo) bool { return node.GetDomain() == Domain{Name: domain} }
+	return t.changeNodes(ctx, nodeSelection{fmt.Sprintf("failure domain %q", domain), isInDomain}, newDrainChange(draining))
+}
+
+func newDrainChange(draining bool) nodeChange {
+	return func(node NodeInfo, otherServingCount int) (Op, error) {
 		if draining && node.IsServing() && otherServingCount < minServingNodes {
 			return Op{}, ErrTooFewNodes
 		}
 		node.Draining = draining
 		return NodeSchema.PutOp(node.ID.String(), node), nil
-	})
+	}
 }
 
 // Remove deletes the node called name, which must be draining or a voter only. It first waits for its vote to move.
@@ -73,7 +83,7 @@ func (t *NodeTable) Remove(ctx context.Context, name string, checks ...func() er
 
 // removeNonVoter also returns the row that it found.
 func (t *NodeTable) removeNonVoter(ctx context.Context, name string, checks []func() error) (found NodeInfo, err error) {
-	err = t.changeNode(ctx, name, func(node NodeInfo, _ int) (Op, error) {
+	err = t.changeNodes(ctx, selectByName(name), func(node NodeInfo, _ int) (Op, error) {
 		if found = node; node.IsServing() {
 			return Op{}, ErrNotDraining
 		}
@@ -90,18 +100,31 @@ func (t *NodeTable) removeNonVoter(ctx context.Context, name string, checks []fu
 	return found, err
 }
 
-// changeNode commits the operation that change returns, provided that no row has changed since.
-func (t *NodeTable) changeNode(ctx context.Context, name string, change func(node NodeInfo, otherServingCount int) (Op, error)) error {
+// nodeSelection names the nodes of a change, for its errors, and selects them.
+type nodeSelection struct {
+	description string
+	includes    func(NodeInfo) bool
+}
+
+func selectByName(name string) nodeSelection {
+	return nodeSelection{fmt.Sprintf("node %q", name), func(node NodeInfo) bool { return node.Name == name }}
+}
+
+// nodeChange returns the operation on the row of node. otherServingCount counts the serving nodes outside the selection.
+type nodeChange func(node NodeInfo, otherServingCount int) (Op, error)
+
+// changeNodes commits the operations that change returns, provided that no row has changed since.
+func (t *NodeTable) changeNodes(ctx context.Context, selection nodeSelection, change nodeChange) error {
 	for {
 		if err := t.store.Sync(ctx); err != nil {
 			return err
 		}
-		var target Row[NodeInfo]
+		var targets []Row[NodeInfo]
 		var ops []Op
 		otherServingCount := 0
 		for _, row := range t.table.Rows() {
-			if row.Value.Name == name {
-				target = row
+			if selection.includes(row.Value) {
+				targets = append(targets, row)
 				continue
 			}
 			ops = append(ops, Check(NodeSchema.Key(row.Name), row.Revision))
@@ -109,14 +132,17 @@ func (t *NodeTable) changeNode(ctx context.Context, name string, change func(nod
 				otherServingCount++
 			}
 		}
-		if !target.Exists() {
-			return fmt.Errorf("node %q: %w", name, ErrUnknownNode)
+		if len(targets) == 0 {
+			return fmt.Errorf("%s: %w", selection.description, ErrUnknownNode)
 		}
-		op, err := change(target.Value, otherServingCount)
-		if err != nil {
-			return fmt.Errorf("node %q: %w", name, err)
+		for _, target := range targets {
+			op, err := change(target.Value, otherServingCount)
+			if err != nil {
+				return fmt.Errorf("%s: %w", selection.description, err)
+			}
+			ops = append(ops, op.IfRevision(target.Revision))
 		}
-		if _, err := t.store.Commit(ctx, append(ops, op.IfRevision(target.Revision))...); !errors.Is(err, ErrConflict) {
+		if _, err := t.store.Commit(ctx, ops...); !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
