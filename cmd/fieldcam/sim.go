@@ -22,6 +22,8 @@ const (
 	simExitInvalidRun  = 3
 )
 
+const profileFlagUsage = "profile the nodes, and print where the time goes"
+
 func init() { rootCommand.AddCommand(newSimCommand()) }
 
 type simFlags struct {
@@ -52,8 +54,9 @@ is invalid because it did not finish or the simulator fell behind its schedule.`
 	flags := command.Flags()
 	flags.StringVar(&values.HistoryDirectory, "history", "", "write every client-side event as JSON Lines to `DIR`")
 	flags.StringVar(&values.DataDirectory, "data-dir", os.TempDir(), "keep the nodes' data under `DIR` until the run ends")
-	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs and metrics in `DIR`")
+	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs, metrics and profiles in `DIR`")
 	flags.StringVar(&values.CPUProfilePath, "cpu-profile", "", "write the simulator's own CPU profile to `FILE`")
+	flags.BoolVar(&values.ProfilesNodes, "profile", false, profileFlagUsage)
 	flags.BoolVar(&values.MeasuresIdle, "measure-idle", false, "also measure the nodes' CPU use after the verification, which takes 10 s")
 	return command
 }
@@ -123,6 +126,9 @@ func publishReport(command *cobra.Command, result *report.Report, path outputPat
 		fmt.Fprintf(command.OutOrStdout(), "%s\n", encoded)
 	} else {
 		err = errors.Join(err, result.WriteSummary(command.OutOrStdout()))
+		if result.HasProfiles() {
+			err = errors.Join(err, result.WriteTimeTables(command.OutOrStdout()))
+		}
 	}
 	if err != nil {
 		return addExitCode(err, simExitInvalidRun)

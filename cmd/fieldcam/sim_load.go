@@ -43,6 +43,8 @@ It touches no other camera. The exit codes are those of fieldcam sim.`,
 		return err
 	})
 	flags.StringVar(&values.resultPath.path, "result", "", "write this share's result to `FILE`, for fieldcam sim merge")
+	flags.BoolVar(&values.ProfilesNodes, "profile", false, profileFlagUsage)
+	flags.StringVar(&values.ProfileDirectory, "profile-dir", "", "keep the profiles of --profile in `DIR`")
 	flags.BoolVar(&values.hasManualFaults, "manual-faults", false, "you cause the scenario's node events yourself, at their times")
 	return command
 }

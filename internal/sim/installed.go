@@ -34,6 +34,9 @@ type InstalledOptions struct {
 	Share  plan.Share
 	// Start is when warm-up begins on every load host. If it is zero, that is after set-up.
 	Start time.Time
+	// ProfilesNodes adds the CPU time by subsystem of the nodes that this share observes. ProfileDirectory, if set, receives their profiles.
+	ProfilesNodes    bool
+	ProfileDirectory string
 	// Progress receives lines of text from several goroutines.
 	Progress io.Writer
 }
@@ -67,6 +70,7 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 		clear(r.cells)
 	}
 	r.target, r.api, r.clientConfig, r.idleTime = r, api, options.Client, finalStatusTime
+	r.profilesNodes = options.ProfilesNodes
 	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, Site: r.site, OnTick: r.recordLag})
 	var domains []string
 	for index, node := range nodes {
@@ -93,6 +97,9 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	totals.Counts.Run.LoadHostCount = options.Share.Count
 	totals.AcknowledgedCount, totals.ArchiveOnlyCount = 0, 0 // The data directories were not read.
 	totals.Counts.MarkUnchecked(report.UnderReplicated, report.MemoryBudget, report.NodeCrash)
+	if err := r.addProfiles(totals.Counts.Nodes, options.ProfileDirectory); err != nil {
+		return nil, err
+	}
 	return newResult(spec, options, totals)
 }
 

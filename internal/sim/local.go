@@ -44,6 +44,8 @@ type Options struct {
 	ArchiveObjectDuration time.Duration
 	// MeasuresIdle adds the nodes' CPU time after the verification to the report.
 	MeasuresIdle bool
+	// ProfilesNodes adds each node's CPU time by subsystem to the report, and its profiles to LogDirectory.
+	ProfilesNodes bool
 	// Progress receives lines of text from several goroutines.
 	Progress io.Writer
 }
@@ -79,7 +81,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	defer func() { err = errors.Join(err, stopProfile()) }()
 
 	r := &localRun{run: newRun(plan.Build(spec), options.Progress), options: options}
-	r.target, r.snapshotDisksOnce = r, sync.OnceValue(r.snapshotDisks)
+	r.target, r.snapshotDisksOnce, r.profilesNodes = r, sync.OnceValue(r.snapshotDisks), options.ProfilesNodes
 	if spec.Archive != nil {
 		r.archive = &localArchive{}
 		if r.archive.Server, err = s3server.Start(ctx, s3server.VersityGW, options.DataDirectory); err != nil {
@@ -114,7 +116,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	if options.MeasuresIdle {
 		result.Cost.IdleCoresPerNode = r.measureIdleCores(ctx, verificationEnd)
 	}
-	return result, ctx.Err()
+	return result, errors.Join(ctx.Err(), r.addProfiles(result.Nodes, options.LogDirectory))
 }
 
 func (r *localRun) startCluster(ctx context.Context) (err error) {
@@ -164,6 +166,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 		if len(r.plan.Cameras) >= largeFleetSize {
 			n.niceIncrement = nodeNiceIncrement
 		}
+		n.getPID = func() int { return r.cluster.PID(index) }
 		n.lowerPriority()
 		r.processes = append(r.processes, n)
 		emulatorConfig.Nodes = append(emulatorConfig.Nodes, n.IngestAddress)
@@ -175,7 +178,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 	for _, n := range r.processes[spec.Nodes:] {
 		r.emulator.SetNodeAvailable(n.index, false)
 		n.activeFaults[scenario.NodeAdd] = 1
-		n.record.Faults = []history.Fault{{Type: string(scenario.NodeAdd), End: media.Never, Recovered: media.Never}}
+		n.record.Faults = []history.Fault{{Type: history.FaultBeforeJoin, End: media.Never, Recovered: media.Never}}
 	}
 	return nil
 }
@@ -201,6 +204,9 @@ func (r *localRun) measureIdleCores(ctx context.Context, start media.Instant) *f
 	}
 	first, firstTime := readCPUTime(start.Add(idleDelay))
 	last, lastTime := readCPUTime(firstTime.Add(idleWindow))
+	if r.profilesNodes { // This follows the measurement, since a profile costs CPU time.
+		r.profileNodes(ctx, period{"idle", plan.Interval{Start: lastTime, End: lastTime.Add(idleWindow + profileMargin)}})
+	}
 	return report.Divide((last - first).Seconds(), lastTime.Sub(firstTime).Seconds()*float64(len(indexes)))
 }
 

@@ -38,3 +38,25 @@ func (u *processUsage) update(pid int) (cpuTime time.Duration, peakRSSBytes int6
 	}
 	return cpuTime, u.peakRSSBytes
 }
+
+// sumRunQueueTime returns how long the threads of a process have waited for a core. A process that has exited has none.
+func sumRunQueueTime(pid int) (total time.Duration) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Schedstat(); err == nil {
+			total += time.Duration(stat.WaitingNanoseconds)
+		}
+	}
+	return total
+}
+
+// countBlockedThreads returns the number of a process's threads that are in uninterruptible sleep.
+func countBlockedThreads(pid int) (count int) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil && stat.State == "D" {
+			count++
+		}
+	}
+	return count
+}

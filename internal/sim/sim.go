@@ -25,6 +25,7 @@ import (
 	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/report"
+	"example.com/fieldcam/internal/sim/timing"
 )
 
 // requestTimeout bounds the simulator's own status and metrics requests.
@@ -48,6 +49,9 @@ type node struct {
 	isObserved bool
 	record     *history.Node
 	samples    []report.NodeSample
+	profiles   []nodeProfile
+	// getPID is nil for a node on another host.
+	getPID func() int
 	// metricsLog receives the text of each sample.
 	metricsLog io.Writer
 }
@@ -60,7 +64,8 @@ type run struct {
 	clock      clock
 	setupStart time.Time
 	// idleTime is how long the agents stay connected after the drain.
-	idleTime time.Duration
+	idleTime      time.Duration
+	profilesNodes bool
 
 	target       target
 	nodes        []*node
@@ -140,6 +145,7 @@ func (r *run) evaluateHistory() *check.Totals {
 		camera := r.plan.Cameras[index]
 		return bound.CountOnTime(camera.ListNominalFrames(r.plan.Measured.End), camera.Paths, getWeight)
 	})
+	totals.Time = *timing.MeasurePhases(r.plan, r.history)
 	for index, n := range r.nodes {
 		totals.Counts.Nodes[index].Samples = n.samples
 	}

@@ -49,6 +49,14 @@ func (r *run) runWorkload(parent context.Context) error {
 		r.endOnDemandPolicy(ctx)
 		return nil
 	})
+	if r.profilesNodes {
+		r.pendingActionCount.Add(1)
+		group.Go(func() error {
+			defer r.pendingActionCount.Add(-1)
+			r.profileNodes(ctx, r.listPeriods()...)
+			return nil
+		})
+	}
 	startPeriodicTask(positionSampleInterval, r.samplePositions)
 	r.startActions(ctx, group)
 	startPeriodicTask(sampleInterval, r.sampleMarks)

@@ -2,7 +2,7 @@
 // served by all paths, with no loss or overhead and the delay of the fastest path, which knows the
 // future and may drop the rest of any GOP.
 //
-// It does no I/O and starts no goroutine. It imports media, link and encoder.
+// It does no I/O and starts no goroutine. It imports media, link, encoder and history.
 package bound
 
 import (

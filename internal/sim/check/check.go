@@ -20,7 +20,7 @@ type BoundFunc func(cameraIndex int, getWeight func(captureTime media.Instant) i
 type checker struct {
 	*Totals
 	history *history.History
-	faults  []nodeFault
+	faults  []history.NodeFault
 }
 
 // cameraChecker checks one camera.
@@ -47,7 +47,7 @@ type frameViolation struct {
 
 // Evaluate returns the figures and violations that follow from h.
 func Evaluate(h *history.History, countBound BoundFunc) *Totals {
-	c := &checker{Totals: NewTotals(), history: h, faults: listNodeFaults(h)}
+	c := &checker{Totals: NewTotals(), history: h, faults: h.ListNodeFaults()}
 	c.CameraCount, c.SiteTrafficBytes = len(h.Cameras), h.SiteTrafficBytes
 	revocations := c.measureRevocations()
 	for index, camera := range h.Cameras {

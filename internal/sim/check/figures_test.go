@@ -164,7 +164,7 @@ func TestFailoverCountsSubscriptionsWithAPictureAndTellsOwnersApart(t *testing.T
 	assert.Equal(t, report.Failover{PictureAgeMs: newConstant(950)}, f.evaluate().Failover)
 	f.addFault("node_pause", 0)
 	assert.Equal(t, report.Failover{PictureAgeMs: newConstant(950), OwnerPictureAgeMs: newConstant(950)}, f.evaluate().Failover)
-	assert.Len(t, listNodeFaults(f.History), 1, "a site's fault counts once")
+	assert.Len(t, f.ListNodeFaults(), 1, "a site's fault counts once")
 }
 
 func TestConsoleFiguresAndImbalance(t *testing.T) {

@@ -27,6 +27,8 @@ type Totals struct {
 	OwnerPictureAge, PositionAge report.Distribution
 	Alerts                       alertTotals
 	Upload                       uploadTotals
+	// Time is set by the caller of Evaluate.
+	Time report.TimeSamples
 	// These count the frames of all tracks, in the whole run.
 	AcknowledgedCount, ArchiveOnlyCount int
 }
@@ -57,6 +59,7 @@ func (t *Totals) Merge(other *Totals) {
 	t.PositionAge.Merge(&other.PositionAge)
 	t.Alerts.merge(&other.Alerts)
 	t.Upload.merge(&other.Upload)
+	t.Time.Merge(&other.Time)
 	t.UplinkBytes += other.UplinkBytes
 	t.RecordedBytes += other.RecordedBytes
 	t.AcknowledgedCount += other.AcknowledgedCount
@@ -91,6 +94,7 @@ func (t *Totals) Summarize() *report.Report {
 	}
 	t.Alerts.summarize(r)
 	t.Upload.summarize(r)
+	r.Time = t.Time.Summarize()
 	r.SummarizeCost(t.CameraCount)
 	return r
 }

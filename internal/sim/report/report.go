@@ -27,6 +27,7 @@ type Report struct {
 	Request     Request          `json:"request"`
 	Sites       Sites            `json:"sites"`
 	Cost        Cost             `json:"cost"`
+	Time        Time             `json:"time"`
 	Simulator   Simulator        `json:"simulator"`
 	// Violations has a count for every Violation that is not in Unchecked.
 	Violations map[Violation]int `json:"violations"`
@@ -190,10 +191,12 @@ type Simulator struct {
 type Node struct {
 	Site int `json:"site"`
 	// Cores covers the measured time, and FinalCores its last 5 s. FinalCores is 0 for a node that was not running then.
-	Cores      float64      `json:"cores"`
-	FinalCores float64      `json:"final_cores"`
-	PeakRSSMiB float64      `json:"peak_rss_mib"`
-	Samples    []NodeSample `json:"samples"`
+	Cores      float64 `json:"cores"`
+	FinalCores float64 `json:"final_cores"`
+	PeakRSSMiB float64 `json:"peak_rss_mib"`
+	// Periods are those for which the node was profiled.
+	Periods []NodePeriod `json:"periods,omitempty"`
+	Samples []NodeSample `json:"samples"`
 }
 
 // NodeSample is one reading of a node's metrics.
