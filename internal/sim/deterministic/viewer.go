@@ -23,6 +23,8 @@ type viewer struct {
 	process     *process
 	connection  *fanout.Viewer
 	lastHeardAt media.Instant
+	// ignoresRedirects keeps the viewer on a node that runs.
+	ignoresRedirects bool
 	// subscription resumes after the frames delivered so far.
 	subscription fanout.Subscription
 	// These are the capture times of the newest video and audio delivered.
@@ -53,7 +55,7 @@ func (v *viewer) pollConnection() {
 		if s.now.Sub(v.lastHeardAt) > viewerSilenceTimeout {
 			v.connectToNode(s.drawNode())
 		}
-	case v.connection.NeedsOtherNode():
+	case !v.ignoresRedirects && v.connection.NeedsOtherNode():
 		v.connectToNode(s.drawNode())
 	case s.config.ViewersFollowQuorum && v.process.lacksQuorum && slices.ContainsFunc(s.nodes, (*node).isReadyWithQuorum):
 		v.connectToNode(s.nodes[slices.IndexFunc(s.nodes, (*node).isReadyWithQuorum)])
