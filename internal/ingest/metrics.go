@@ -30,6 +30,7 @@ func listShardSamples(s shard.Statistics) []sample {
 	r := s.Replication
 	return []sample{
 		newSample("ingest_received_datagrams_total", s.ReceivedDatagrams, "Datagrams read from the ingest port."),
+		newSample("ingest_forwarded_datagrams_total", s.ForwardedDatagrams, "Datagrams passed on for an edge with an outdated record."),
 		newSample("ingest_handled_datagrams_total", s.HandledDatagrams, "Datagrams of this node's cameras, from all edges."),
 		newSample("ingest_queue_delay_seconds_total", s.QueueDelay.Seconds(), "Time that the handled datagrams waited in the cluster."),
 		newSample("ingest_started_sessions_total", s.StartedSessions, "Handshakes that led to a session."),

@@ -63,20 +63,24 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB, nodeCount int, cameraCount media.CameraID) *testCluster {
-	c := &testCluster{t: t, control: controltest.NewStore(), meshes: meshtest.New(t, nodeCount), nodes: map[mesh.NodeID]*testNode{}}
+	return newTestClusterWithNodes(t, make([]control.NodeInfo, nodeCount), cameraCount)
+}
+
+func newTestClusterWithNodes(t testing.TB, nodes []control.NodeInfo, cameraCount media.CameraID) *testCluster {
+	c := &testCluster{t: t, control: controltest.NewStore(), meshes: meshtest.NewWithNodes(t, nodes), nodes: map[mesh.NodeID]*testNode{}}
 	var ops []control.Op
 	for index := range cameraCount {
 		ops = append(ops, ownership.NewRecordOp(index+1, testKey))
 	}
 	_, err := c.control.Commit(t.Context(), ops...)
 	require.NoError(t, err)
-	for index := range mesh.NodeID(nodeCount) {
-		c.control.PutNode(control.NodeInfo{ID: index + 1})
-		c.startNode(index + 1)
+	for _, node := range c.meshes.Nodes {
+		c.control.PutNode(node)
+		c.startNode(node.ID)
 	}
 	c.waitUntil("every heartbeat lists all peers", func() bool {
 		return !slices.ContainsFunc(c.meshes.Meshes, func(m *mesh.Mesh) bool {
-			return slices.ContainsFunc(m.Peers(), func(peer mesh.PeerState) bool { return len(peer.Reaches) < nodeCount-1 })
+			return slices.ContainsFunc(m.Peers(), func(peer mesh.PeerState) bool { return len(peer.Reaches) < len(m.Peers()) })
 		})
 	})
 	return c

@@ -42,6 +42,7 @@ type testCluster struct {
 	replies   [][]byte
 	sentKinds []mesh.Kind
 	published []media.Sequence
+	reports   []coordinator.Report
 }
 
 type testNode struct {
@@ -116,7 +117,7 @@ func (n *testNode) pollShard() {
 		SendDatagram: func(_ *udpsocket.Endpoint, data []byte) { c.replies = append(c.replies, bytes.Clone(data)) },
 		AppendFrame:  func(media.Frame, media.Epoch) error { return nil },
 		Fanout:       n,
-		HandleReport: func(coordinator.Report) {},
+		HandleReport: func(report coordinator.Report) { c.reports = append(c.reports, report) },
 		SendMessage: func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
 			c.sentKinds = append(c.sentKinds, kind)
 			c.nodes[to-1].group.HandleMessage(n.member, kind, slices.Concat(parts...))
@@ -142,7 +143,7 @@ func (c *testCluster) sendDatagram(data []byte) {
 func (c *testCluster) exchangeDatagram(request []byte) []byte {
 	c.replies = nil
 	c.sendDatagram(request)
-	c.runFor(3 * PollInterval)
+	c.runFor(4 * PollInterval)
 	require.Len(c.t, c.replies, 1)
 	return c.replies[0]
 }

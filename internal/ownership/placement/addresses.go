@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"maps"
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -20,20 +19,24 @@ const (
 // immutable, and safe for concurrent use.
 type Topology struct {
 	// nodes are sorted by subcluster, and then by ID.
-	nodes        []control.NodeInfo
-	bySubcluster map[control.SubclusterID][]control.NodeInfo
+	nodes []*control.NodeInfo
+	// inside and outside hold, for each subcluster, its own nodes and all others.
+	inside, outside map[control.SubclusterID][]*control.NodeInfo
 }
 
 // NewTopology returns the Topology of a node table that is sorted by ID.
 func NewTopology(nodes []control.NodeInfo) *Topology {
-	t := &Topology{bySubcluster: map[control.SubclusterID][]control.NodeInfo{}}
-	for _, node := range nodes {
-		if node.IsServing() {
-			t.bySubcluster[node.Subcluster] = append(t.bySubcluster[node.Subcluster], node)
+	t := &Topology{inside: map[control.SubclusterID][]*control.NodeInfo{}, outside: map[control.SubclusterID][]*control.NodeInfo{}}
+	serving := control.FilterNodes(nodes, control.NodeInfo.IsServing)
+	for _, subcluster := range control.ListSubclusters(serving) {
+		for index := range serving {
+			if node := &serving[index]; node.Subcluster == subcluster {
+				t.inside[subcluster] = append(t.inside[subcluster], node)
+			} else {
+				t.outside[subcluster] = append(t.outside[subcluster], node)
+			}
 		}
-	}
-	for _, subcluster := range slices.Sorted(maps.Keys(t.bySubcluster)) {
-		t.nodes = append(t.nodes, t.bySubcluster[subcluster]...)
+		t.nodes = append(t.nodes, t.inside[subcluster]...)
 	}
 	return t
 }
@@ -58,21 +61,21 @@ func HashCamera(camera media.CameraID) uint32 {
 // different failure domains where that is possible. current is nil for a camera that has no record yet.
 func (t *Topology) ListAddresses(camera media.CameraID, current *record.Record) []string {
 	subcluster := t.getDefaultSubcluster(camera)
-	var chosen []control.NodeInfo
+	chosen := make([]*control.NodeInfo, 0, MaxAddressedNodes)
 	if current != nil && !current.IsUnplaced {
 		subcluster = current.Subcluster
 		for _, member := range [...]control.NodeID{current.Owner.Node, current.Replica.Node} {
-			if index := slices.IndexFunc(t.nodes, func(node control.NodeInfo) bool { return node.ID == member }); index >= 0 {
+			if index := slices.IndexFunc(t.nodes, func(node *control.NodeInfo) bool { return node.ID == member }); index >= 0 {
 				chosen = appendSpreadNodes(chosen, t.nodes[index:index+1], camera, len(chosen)+1)
 			}
 		}
 	}
-	inside := t.bySubcluster[subcluster]
-	if len(inside) < len(t.nodes) {
-		outside := slices.DeleteFunc(slices.Clone(t.nodes), func(node control.NodeInfo) bool { return node.Subcluster == subcluster })
-		chosen = appendSpreadNodes(chosen, inside, camera, MaxAddressedNodes-outsideNodeCount)
-		chosen = appendSpreadNodes(chosen, outside, camera, MaxAddressedNodes)
+	inside, outside := t.inside[subcluster], t.outside[subcluster]
+	if len(inside) == 0 {
+		outside = t.nodes
 	}
+	chosen = appendSpreadNodes(chosen, inside, camera, MaxAddressedNodes-outsideNodeCount)
+	chosen = appendSpreadNodes(chosen, outside, camera, MaxAddressedNodes)
 	chosen = appendSpreadNodes(chosen, inside, camera, MaxAddressedNodes)
 	addresses := make([]string, len(chosen))
 	for index, node := range chosen {
@@ -83,7 +86,7 @@ func (t *Topology) ListAddresses(camera media.CameraID, current *record.Record) 
 
 // appendSpreadNodes appends candidates with new addresses until chosen has count nodes. Each is from the failure domain that
 // chosen has used least recently. camera breaks ties, so that the cameras of a failed node spread over the others.
-func appendSpreadNodes(chosen, candidates []control.NodeInfo, camera media.CameraID, count int) []control.NodeInfo {
+func appendSpreadNodes(chosen, candidates []*control.NodeInfo, camera media.CameraID, count int) []*control.NodeInfo {
 	for len(chosen) < count {
 		bestIndex, bestRecency := -1, 0
 		for offset := range candidates {
