@@ -112,13 +112,21 @@ func (u *Unit) UnmarshalJSON(text []byte) error {
 	return nil
 }
 
-// UnitCell stands for the cameras in one small square of the map.
+// UnitCell stands for the cameras in one small square of the map. In JSON it is an array of its fields.
 type UnitCell struct {
 	// Latitude and Longitude are the mean of their positions.
-	Latitude       float64 `json:"latitude"`
-	Longitude      float64 `json:"longitude"`
-	Count          int     `json:"count"`
-	ConnectedCount int     `json:"connected_count"`
+	Latitude, Longitude   float64
+	Count, ConnectedCount int
+}
+
+// MarshalJSON implements json.Marshaler.
+func (c UnitCell) MarshalJSON() ([]byte, error) {
+	return json.Marshal([4]float64{c.Latitude, c.Longitude, float64(c.Count), float64(c.ConnectedCount)})
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (c *UnitCell) UnmarshalJSON(text []byte) error {
+	return json.Unmarshal(text, &[]any{&c.Latitude, &c.Longitude, &c.Count, &c.ConnectedCount})
 }
 
 // CameraViewUpdate is one message of a view's stream. It has only what changed. One without changes is a heartbeat.

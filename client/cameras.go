@@ -13,6 +13,7 @@ type CameraState string
 // The states of a camera.
 const (
 	CameraLive           CameraState = "live"
+	CameraStandby        CameraState = "standby"      // It records, and uploads only on demand. It is live once it is watched.
 	CameraWeakLink       CameraState = "weak_link"    // It captures video, which does not arrive in time.
 	CameraRateLimited    CameraState = "rate_limited" // It is healthy, and is live again once it is watched.
 	CameraNoVideo        CameraState = "no_video"
@@ -62,6 +63,16 @@ type Camera struct {
 	// BacklogBytes and SpoolFull are as of LastContact.
 	BacklogBytes int64 `json:"backlog_bytes,omitempty"`
 	SpoolFull    bool  `json:"spool_full,omitempty"`
+	// UploadPolicy is "on_demand", or empty for continuous upload.
+	UploadPolicy string `json:"upload_policy,omitempty"`
+	// PolicyUnsupported means that the agent is too old to follow the upload policy or the budget, and uploads everything.
+	PolicyUnsupported bool `json:"policy_unsupported,omitempty"`
+	// UploadDeferred is "policy" or "budget" if the agent keeps unwatched footage, whose only copy is then its backlog.
+	UploadDeferred string `json:"upload_deferred,omitempty"`
+	// UploadOverride is why deferred footage is uploaded all the same: "upload_within", "spool_half_full", "disk_failing" or "upload_only".
+	UploadOverride string `json:"upload_override,omitempty"`
+	// ModemsOverBudget names the modems that are past their monthly budget.
+	ModemsOverBudget []string `json:"modems_over_budget,omitempty"`
 	// BacklogOrphanedOn is a camera whose device has a backlog of this camera, and no longer its key.
 	BacklogOrphanedOn CameraID `json:"backlog_orphaned_on,omitempty"`
 }
@@ -75,6 +86,9 @@ type Modem struct {
 	RTTMs        uint32 `json:"rtt_ms"`
 	// Loss is the share of packets lost, from 0 to 1.
 	Loss float32 `json:"loss"`
+	// MonthBytes is the modem's traffic in this month, for all cameras of its vehicle. It is set if any modem has a BudgetBytes.
+	MonthBytes  int64 `json:"month_bytes,omitempty"`
+	BudgetBytes int64 `json:"budget_bytes,omitempty"`
 }
 
 // CameraDetail is a Camera with its modems and its ownership.
@@ -98,6 +112,8 @@ type CameraList struct {
 	Cameras []Camera `json:"cameras"`
 	// TotalCount is the number of cameras that match the filter, on all pages.
 	TotalCount int `json:"total_count"`
+	// Partial means that the node reaches no index node, and knows only the statuses of its own cameras.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // CameraFilter selects and orders cameras. The zero value lists all of them by name.

@@ -11,6 +11,14 @@ type FeatureCollection struct {
 	Features []Feature `json:"features"`
 	// Incomplete lists the cameras that may have recorded positions in the period which the result lacks.
 	Incomplete []IncompleteCamera `json:"incomplete,omitempty"`
+	// Partial means that the node reaches no index node, and lacks the latest positions of the other nodes' cameras.
+	Partial bool `json:"partial,omitempty"`
+}
+
+// PositionExtent tells a map where the cameras are.
+type PositionExtent struct {
+	// Area has the latest positions except the outermost 1% on each side. It is nil if no camera has a position.
+	Area *Area `json:"area,omitempty"`
 }
 
 // IncompleteCamera is a camera of which a search could not read all positions.

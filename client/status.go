@@ -23,6 +23,8 @@ const (
 	AlarmNodeDegraded   AlarmKind = "node_degraded"
 	AlarmShortage       AlarmKind = "shortage"
 	AlarmClock          AlarmKind = "clock"
+	AlarmNoIndexNode    AlarmKind = "no_index_node"
+	AlarmModemBudget    AlarmKind = "modem_budget" // Only administrators get it.
 
 	AlarmArchiveError    AlarmKind = "archive_error"
 	AlarmArchiveStalled  AlarmKind = "archive_stalled"
@@ -54,10 +56,14 @@ type NodeStatus struct {
 	Name          string `json:"name"`
 	Address       string `json:"address"`
 	FailureDomain string `json:"failure_domain,omitempty"`
-	Reachable     bool   `json:"reachable"`
-	Voter         bool   `json:"voter"`
-	VoterOnly     bool   `json:"voter_only,omitempty"`
-	Draining      bool   `json:"draining,omitempty"`
+	// Subcluster is 0 in a cluster of up to 12 nodes.
+	Subcluster int `json:"subcluster"`
+	// Index means that the node is one of the three that hold the statuses and the logs of the whole fleet.
+	Index     bool `json:"index,omitempty"`
+	Reachable bool `json:"reachable"`
+	Voter     bool `json:"voter"`
+	VoterOnly bool `json:"voter_only,omitempty"`
+	Draining  bool `json:"draining,omitempty"`
 	// Evacuated means that all footage of a draining or unreachable node has two copies elsewhere.
 	Evacuated bool `json:"evacuated,omitempty"`
 	// EvacuationBlocker says why a draining node is not Evacuated. EvacuationStuck means that repair cannot change that.
@@ -86,6 +92,10 @@ type StorageStatus struct {
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
 	// UnavailableBytes is the footage that is on no running node.
 	UnavailableBytes int64 `json:"unavailable_bytes"`
+	// SingleDomainBytes is the footage whose two copies are in one failure domain, until repair spreads them.
+	SingleDomainBytes int64 `json:"single_domain_bytes,omitempty"`
+	// RepairDeferredBytes is the part of UnderReplicatedBytes that waits for a lost site, because new video needs the space.
+	RepairDeferredBytes int64 `json:"repair_deferred_bytes,omitempty"`
 	// RepairProgress is the repaired share of the peak of UnderReplicatedBytes, from 0 to 1.
 	RepairProgress float64 `json:"repair_progress"`
 	// RepairComplete means that all footage stored before CheckedAt has two copies on running nodes or is archived.
@@ -102,15 +112,24 @@ type CameraTotals struct {
 	// BacklogBytes is the footage that the cameras have not uploaded.
 	BacklogBytes    int64    `json:"backlog_bytes"`
 	LargestBacklogs []Camera `json:"largest_backlogs"`
+	// DeferringCount cameras upload only on demand. DeferredBytes is their part of BacklogBytes, of which they have the only copy.
+	DeferringCount int   `json:"deferring_count,omitempty"`
+	DeferredBytes  int64 `json:"deferred_bytes,omitempty"`
+	// Partial means that the node reaches no index node, and counts the other nodes' cameras as unknown.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Status describes the cluster as one node sees it.
 type Status struct {
-	Version   string       `json:"version"`
-	Time      Timestamp    `json:"time"`
-	HasQuorum bool         `json:"has_quorum"`
-	Alarms    []Alarm      `json:"alarms"`
-	Nodes     []NodeStatus `json:"nodes"`
+	Version   string    `json:"version"`
+	Time      Timestamp `json:"time"`
+	HasQuorum bool      `json:"has_quorum"`
+	Alarms    []Alarm   `json:"alarms"`
+	// Advice has sentences on how to make the cluster's layout safer. They are no alarms.
+	Advice []string `json:"advice,omitempty"`
+	// CriticalDomains are the failure domains of which the loss of any one would end the quorum.
+	CriticalDomains []string     `json:"critical_domains,omitempty"`
+	Nodes           []NodeStatus `json:"nodes"`
 	CameraTotals
 	Storage StorageStatus `json:"storage"`
 	// Archive is nil if the cluster has none.

@@ -92,6 +92,15 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Stream all matching audit events as CSV.
       x-role: administrator
+  /api/v1/camera-view:
+    get:
+      responses:
+        "101":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Follow a page of the camera list, some cameras and the positions in an area, over a WebSocket. See docs/camera-view.md.
+      x-role: viewer
   /api/v1/cameras:
     get:
       parameters:
@@ -103,6 +112,9 @@ paths:
         - $ref: "#/components/parameters/query.min_backlog_bytes"
         - $ref: "#/components/parameters/query.spool_full"
         - $ref: "#/components/parameters/query.needs_approval"
+        - $ref: "#/components/parameters/query.position_since"
+        - $ref: "#/components/parameters/query.no_position_since"
+        - $ref: "#/components/parameters/query.near"
         - $ref: "#/components/parameters/query.sort"
         - $ref: "#/components/parameters/query.offset"
         - $ref: "#/components/parameters/query.limit"
@@ -874,6 +886,19 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Return each camera's latest position as GeoJSON.
       x-role: viewer
+  /api/v1/positions/extent:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PositionExtent"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Get the area of the cameras' latest positions, without outliers.
+      x-role: viewer
   /api/v1/positions/search:
     get:
       parameters:
@@ -1417,12 +1442,25 @@ components:
       name: name
       schema:
         type: string
+    query.near:
+      description: Only cameras with a position, the nearest to this latitude,longitude first.
+      in: query
+      name: near
+      schema:
+        type: string
     query.needs_approval:
       description: Only cameras with a provisional device or withheld footage.
       in: query
       name: needs_approval
       schema:
         type: boolean
+    query.no_position_since:
+      description: Only cameras with no position from this time or later.
+      in: query
+      name: no_position_since
+      schema:
+        format: date-time
+        type: string
     query.offset:
       description: The number of results to skip.
       in: query
@@ -1447,6 +1485,13 @@ components:
       in: query
       name: player
       schema:
+        type: string
+    query.position_since:
+      description: Only cameras with a position from this time or later.
+      in: query
+      name: position_since
+      schema:
+        format: date-time
         type: string
     query.preview_digest:
       description: The preview_digest of a dry run. The import fails with 409 if it would make other changes.
@@ -1513,7 +1558,7 @@ components:
         format: date-time
         type: string
     query.state:
-      description: live, weak_link, rate_limited, no_video, unknown, offline, never_connected or revoked.
+      description: live, standby, weak_link, rate_limited, no_video, unknown, offline, never_connected or revoked, or several with commas.
       in: query
       name: state
       schema:
@@ -1607,6 +1652,8 @@ components:
             - archive_no_backup
             - archive_take_over
             - archive_comparison_overdue
+            - no_index_node
+            - modem_budget
           type: string
         message:
           type: string
@@ -1665,6 +1712,22 @@ components:
         - missing_object_count
         - key_in_backup
         - awaits_take_over
+      type: object
+    Area:
+      properties:
+        east:
+          type: number
+        north:
+          type: number
+        south:
+          type: number
+        west:
+          type: number
+      required:
+        - west
+        - south
+        - east
+        - north
       type: object
     AuditEvent:
       properties:
@@ -1747,8 +1810,14 @@ components:
           type: boolean
         low_source_error:
           type: string
+        modems_over_budget:
+          items:
+            type: string
+          type: array
         name:
           type: string
+        policy_unsupported:
+          type: boolean
         position:
           $ref: "#/components/schemas/Position"
         position_last_known:
@@ -1771,6 +1840,7 @@ components:
         state:
           enum:
             - live
+            - standby
             - weak_link
             - rate_limited
             - no_video
@@ -1778,6 +1848,12 @@ components:
             - offline
             - never_connected
             - revoked
+          type: string
+        upload_deferred:
+          type: string
+        upload_override:
+          type: string
+        upload_policy:
           type: string
         withheld:
           items:
@@ -1829,10 +1905,16 @@ components:
           items:
             $ref: "#/components/schemas/Modem"
           type: array
+        modems_over_budget:
+          items:
+            type: string
+          type: array
         name:
           type: string
         owner_node:
           type: integer
+        policy_unsupported:
+          type: boolean
         position:
           $ref: "#/components/schemas/Position"
         position_last_known:
@@ -1859,6 +1941,7 @@ components:
         state:
           enum:
             - live
+            - standby
             - weak_link
             - rate_limited
             - no_video
@@ -1866,6 +1949,12 @@ components:
             - offline
             - never_connected
             - revoked
+          type: string
+        upload_deferred:
+          type: string
+        upload_override:
+          type: string
+        upload_policy:
           type: string
         withheld:
           items:
@@ -1936,6 +2025,8 @@ components:
           items:
             $ref: "#/components/schemas/Camera"
           type: array
+        partial:
+          type: boolean
         total_count:
           type: integer
       required:
@@ -2123,6 +2214,8 @@ components:
           items:
             $ref: "#/components/schemas/IncompleteCamera"
           type: array
+        partial:
+          type: boolean
         type:
           type: string
       required:
@@ -2156,6 +2249,7 @@ components:
         state:
           enum:
             - live
+            - standby
             - weak_link
             - rate_limited
             - no_video
@@ -2476,10 +2570,14 @@ components:
       type: object
     Modem:
       properties:
+        budget_bytes:
+          type: integer
         estimate_kbps:
           type: integer
         loss:
           type: number
+        month_bytes:
+          type: integer
         name:
           type: string
         rate_kbps:
@@ -2714,12 +2812,16 @@ components:
           type: integer
         id:
           type: integer
+        index:
+          type: boolean
         name:
           type: string
         owned_camera_count:
           type: integer
         reachable:
           type: boolean
+        subcluster:
+          type: integer
         used_bytes:
           type: integer
         voter:
@@ -2730,6 +2832,7 @@ components:
         - id
         - name
         - address
+        - subcluster
         - reachable
         - voter
         - owned_camera_count
@@ -2802,6 +2905,11 @@ components:
         - longitude
         - speed_mps
         - heading_degrees
+      type: object
+    PositionExtent:
+      properties:
+        area:
+          $ref: "#/components/schemas/Area"
       type: object
     ReissueRequest:
       properties:
@@ -2933,6 +3041,10 @@ components:
       type: object
     Status:
       properties:
+        advice:
+          items:
+            type: string
+          type: array
         alarms:
           items:
             $ref: "#/components/schemas/Alarm"
@@ -2945,6 +3057,14 @@ components:
           additionalProperties:
             type: integer
           type: object
+        critical_domains:
+          items:
+            type: string
+          type: array
+        deferred_bytes:
+          type: integer
+        deferring_count:
+          type: integer
         full_spool_count:
           type: integer
         has_quorum:
@@ -2957,6 +3077,8 @@ components:
           items:
             $ref: "#/components/schemas/NodeStatus"
           type: array
+        partial:
+          type: boolean
         storage:
           $ref: "#/components/schemas/StorageStatus"
         time:
@@ -2987,8 +3109,12 @@ components:
           type: integer
         repair_complete:
           type: boolean
+        repair_deferred_bytes:
+          type: integer
         repair_progress:
           type: number
+        single_domain_bytes:
+          type: integer
         unavailable_bytes:
           type: integer
         under_replicated_bytes:

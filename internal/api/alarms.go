@@ -2,11 +2,14 @@ package api
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/timetext"
 )
@@ -18,13 +21,15 @@ const (
 	diskWarningDays = 14
 	// maxClockOffset is far above the error of a clock that NTP sets.
 	maxClockOffset = 2 * time.Second
+	// maxNamedCount is the most nodes or cameras that an alarm names.
+	maxNamedCount = 5
 )
 
 var alarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
-	client.AlarmArchiveComparisonOverdue,
+	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget,
 }
 
 type alarmList []client.Alarm
@@ -37,23 +42,30 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 
 func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 	return client.AlarmList{
-		Alarms: s.listAlarms(c.principal.Role), Addresses: ListAddresses(s.Nodes.List()), Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
+		Alarms: s.listAlarms(s.readClusterState(), c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
+		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
 	}, nil
 }
 
-// listAlarms returns the alarms for a user of role.
-func (s *Server) listAlarms(role auth.Role) []client.Alarm {
-	return append(s.computeAlarms(role, s.Recording.Status(), s.Recording.ListRetention()), s.listShortageAlarms(role)...)
+// listAlarms returns the alarms for a user with grant.
+func (s *Server) listAlarms(state *clusterState, grant auth.Grant) []client.Alarm {
+	alarms := s.computeAlarms(grant.Role, state, s.Recording.ListRetention())
+	return append(append(alarms, s.listShortageAlarms(state, grant.Role)...), s.listBudgetAlarms(state.overview, grant)...)
 }
 
-func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules []recording.RetentionRule) []client.Alarm {
-	nodes := s.describeNodes(storage)
+func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []recording.RetentionRule) []client.Alarm {
+	nodes, storage := state.nodes, state.storage
 	alarms := alarmList{}
-	alarms.addOutages(nodes, s.HasQuorum(), s.DescribeRecovery())
+	recovery := ""
+	if !state.hasQuorum {
+		recovery = s.DescribeRecovery()
+	}
+	alarms.addOutages(nodes, state.hasQuorum, recovery)
 	alarms.addNodeFaults(nodes)
-	cutOff := s.listPeersWithoutQuorum()
-	alarms.add(s.HasQuorum() && len(cutOff) > 0, client.AlarmNodeDown,
-		"Node cut off from the quorum; check its control port: %s.", strings.Join(cutOff, ", "))
+	alarms.add(state.hasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
+		"Node cut off from the quorum; check its control port: %s.", formatNodeNames(state.cutOffNames, nodes))
+	alarms.add(state.overview.IsPartial, client.AlarmNoIndexNode,
+		"This node reaches no index node. It has only its own cameras' states and positions, and may lack alerts.")
 	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
@@ -65,13 +77,57 @@ func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules [
 	return alarms
 }
 
-func (s *Server) listPeersWithoutQuorum() (names []string) {
-	for _, peer := range s.Mesh.Peers() {
-		if node, exists := s.Nodes.Get(peer.Member.Node); exists && peer.Reachable && peer.Health.LacksQuorum {
-			names = append(names, node.Name)
+// formatNodeNames lists a few names. Of more, it names the failure domains that are affected whole, and counts what it leaves out.
+func formatNodeNames(names []string, nodes []client.NodeStatus) string {
+	if len(names) <= maxNamedCount {
+		return strings.Join(names, ", ")
+	}
+	namesByDomain := map[string][]string{}
+	for _, node := range nodes {
+		namesByDomain[node.FailureDomain] = append(namesByDomain[node.FailureDomain], node.Name)
+	}
+	var parts []string
+	others := slices.Clone(names)
+	for _, domain := range slices.Sorted(maps.Keys(namesByDomain)) {
+		members := namesByDomain[domain]
+		if domain != "" && len(members) > 1 && !slices.ContainsFunc(members, func(name string) bool { return !slices.Contains(names, name) }) {
+			parts = append(parts, fmt.Sprintf("all %d nodes of %s", len(members), domain))
+			others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(members, name) })
 		}
 	}
-	return names
+	if len(others) > 0 {
+		parts = append(parts, formatSample(others, len(others)))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// formatSample lists the first few of names, which are some of totalCount.
+func formatSample(names []string, totalCount int) string {
+	names = names[:min(len(names), maxNamedCount)]
+	if totalCount > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), totalCount-len(names))
+	}
+	return strings.Join(names, ", ")
+}
+
+// listBudgetAlarms names only cameras of the groups of grant.
+func (s *Server) listBudgetAlarms(overview *directory.Overview, grant auth.Grant) (alarms alarmList) {
+	var names []string
+	totalCount := 0
+	for _, group := range slices.Sorted(maps.Keys(overview.OverBudget)) {
+		if grant.Role != administrator || !grant.CoversGroup(group) {
+			continue
+		}
+		totalCount += overview.OverBudget[group].Count
+		for _, id := range overview.OverBudget[group].IDs {
+			if camera := s.Fleet.GetCamera(id); camera != nil && grant.CoversGroup(camera.Group) {
+				names = append(names, camera.Name)
+			}
+		}
+	}
+	alarms.add(len(names) > 0, client.AlarmModemBudget,
+		"A modem is past its monthly data budget on: %s. A camera with no other modem uploads only on demand.", formatSample(names, totalCount))
+	return alarms
 }
 
 // keepsFootageFor reports whether any camera's recordings may go on growing for days.
@@ -114,7 +170,7 @@ func (l *alarmList) addNodeFaults(nodes []client.NodeStatus) {
 				names = append(names, node.Name)
 			}
 		}
-		l.add(len(names) > 0, kind, format, strings.Join(names, ", "))
+		l.add(len(names) > 0, kind, format, formatNodeNames(names, nodes))
 	}
 	addFault(client.AlarmNodeDown, "Node down or unreachable: %s.", func(node client.NodeStatus) bool { return !node.Reachable })
 	addFault(client.AlarmNodeDegraded, "Node much slower than the others, and out of service until it recovers: %s.",

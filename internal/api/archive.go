@@ -40,7 +40,7 @@ func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []cl
 				detail = " On " + node.Name + ": " + strings.TrimSuffix(getCause(status.Nodes[index]), ".") + "."
 			}
 		}
-		l.add(len(names) > 0, kind, "%s: %s.%s", summary, strings.Join(names, ", "), detail)
+		l.add(len(names) > 0, kind, "%s: %s.%s", summary, formatNodeNames(names, nodes), detail)
 	}
 	addFault(client.AlarmArchiveError, "The archive cannot be used by", func(node recording.ArchiveNodeStatus) string {
 		if !node.Configured {

@@ -110,7 +110,6 @@ func (c *call) auditSuccess(err error, action string, camera *fleet.Camera, deta
 // waitForAudit runs before the response to a request that may have called auditChange.
 func (c *call) waitForAudit() {
 	if c.hasAuditedChange {
-		c.server.cameraLists.expireBodies()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
 		defer cancel()
 		c.server.Audit.WaitUntilDurable(ctx)

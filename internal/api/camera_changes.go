@@ -9,6 +9,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
@@ -108,7 +109,7 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 		return client.Camera{}, err
 	}
 	c.auditChange("camera.update", &updated, formatOldCamera(camera.Name, camera.Group))
-	return s.describeCamera(&updated, s.Directory.Statuses(c.ctx)[camera.ID]), nil
+	return s.Directory.DescribeCamera(&updated, new(s.Directory.Observe(c.ctx, camera.ID))), nil
 }
 
 func formatOldCamera(name, group string) string {
@@ -154,7 +155,7 @@ func (s *Server) approveDevice(c *call) (noContent, error) {
 	if !exists || len(record.ProvisionalSpools) == 0 {
 		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no provisional device", camera.Name)
 	}
-	devices := convertSlice(record.ProvisionalSpools, formatDevice)
+	devices := convertSlice(record.ProvisionalSpools, directory.FormatDevice)
 	if device == "" && len(devices) == 1 {
 		device = devices[0]
 	}

@@ -22,9 +22,9 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/index"
-	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
@@ -66,7 +66,7 @@ type Config struct {
 	Ownership Ownership
 	Recording *recording.Service
 	Upload    *upload.Service
-	Directory Directory
+	Directory *directory.Directory
 	// ListShortages returns the scopes in which uploads are limited.
 	ListShortages func() []controller.Shortage
 	Live          LiveHandler
@@ -96,12 +96,6 @@ type Ownership interface {
 	RotateKey(ctx context.Context, camera media.CameraID, key wire.PublicKey) (pending bool, err error)
 	ApproveSpool(ctx context.Context, camera media.CameraID, spool media.SpoolID) error
 	ApproveWithheld(ctx context.Context, camera media.CameraID) error
-}
-
-// Directory is the part of ingest.Directory that the API uses.
-type Directory interface {
-	LacksStatusesOf(node mesh.NodeID) bool
-	Statuses(ctx context.Context) map[media.CameraID]ingest.CameraStatus
 }
 
 // LiveHandler is the part of live.Handler that the API uses.

@@ -40,7 +40,7 @@ func (s *Server) describeFootageRequest(ctx context.Context, camera *fleet.Camer
 		RequestedBy: request.RequestedBy, RequestedAt: request.RequestedAt, CompletedAt: request.CompletedAt, State: client.FootageComplete,
 	}
 	if request.IsOpen() {
-		addProgress(&description, s.Directory.Statuses(ctx)[camera.ID])
+		addProgress(&description, s.Directory.Observe(ctx, camera.ID).Status)
 	}
 	return description
 }

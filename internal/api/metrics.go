@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http/pprof"
 	"slices"
 	"strconv"
@@ -12,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/directory"
 )
-
-const collectTimeout = 2 * time.Second
 
 var (
 	alarmMetric = prometheus.NewDesc("fieldcam_api_alarm", "1 while this node shows the alarm in the console banner.", []string{"kind"},
@@ -24,6 +23,8 @@ var (
 	spoolMetric  = prometheus.NewDesc("fieldcam_api_full_spools", "Cameras of the whole cluster whose spool is full.", nil, nil)
 	uploadMetric = prometheus.NewDesc("fieldcam_api_camera_backlog_bytes",
 		"Footage that the cameras of the whole cluster have not uploaded.", nil, nil)
+	deferredMetric = prometheus.NewDesc("fieldcam_api_camera_deferred_bytes",
+		"The part of that backlog which cameras keep on purpose, under an upload policy or a modem budget.", nil, nil)
 )
 
 // requestMetrics label requests by route pattern, so their cardinality is bounded.
@@ -56,11 +57,11 @@ func (m requestMetrics) observeRequest(route route, status int, duration time.Du
 	}
 }
 
-// stateCollector computes the alarms and the camera totals at each scrape.
+// stateCollector computes the alarms at each scrape, and reads the camera totals that the index nodes keep. It calls no peer.
 type stateCollector struct{ server *Server }
 
 func (stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{alarmMetric, cameraMetric, spoolMetric, uploadMetric} {
+	for _, description := range []*prometheus.Desc{alarmMetric, cameraMetric, spoolMetric, uploadMetric, deferredMetric} {
 		descriptions <- description
 	}
 }
@@ -69,7 +70,8 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	alarms := c.server.listAlarms(administrator)
+	state := c.server.readClusterState()
+	alarms := c.server.listAlarms(state, auth.Grant{Role: administrator, Groups: []string{auth.AllGroups}})
 	for _, kind := range alarmKinds {
 		value := 0.0
 		if slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == kind }) {
@@ -77,12 +79,11 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		sendGauge(alarmMetric, value, string(kind))
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
-	defer cancel()
-	totals := summarizeCameras(c.server.describeCameras(ctx, c.server.Fleet.ListCameras(), func(string) bool { return true }))
-	for state, count := range totals.CameraCounts {
-		sendGauge(cameraMetric, float64(count), string(state))
+	totals := &state.overview.Totals
+	for index, name := range directory.CameraStates {
+		sendGauge(cameraMetric, float64(totals.CountByState[index]), string(name))
 	}
+	sendGauge(deferredMetric, float64(totals.DeferredBytes))
 	sendGauge(spoolMetric, float64(totals.FullSpoolCount))
 	sendGauge(uploadMetric, float64(totals.BacklogBytes))
 }

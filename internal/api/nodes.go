@@ -19,42 +19,6 @@ import (
 
 const portProbeTimeout = time.Second
 
-// describeNodes joins the node table, the failure detector and the storage status.
-func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
-	peers := map[int]mesh.PeerState{int(s.Mesh.Self().Node): {Reachable: true, Health: s.Health()}}
-	for _, peer := range s.Mesh.Peers() {
-		peers[int(peer.Member.Node)] = peer
-	}
-	clockOffsets := s.Mesh.ClockOffsets()
-	stores := map[int]recording.NodeStatus{}
-	for _, store := range storage.Nodes {
-		stores[int(store.Node)] = store
-	}
-	return convertSlice(s.Nodes.List(), func(info control.NodeInfo) client.NodeStatus {
-		peer, store := peers[int(info.ID)], stores[int(info.ID)]
-		node := client.NodeStatus{
-			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain,
-			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
-			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
-			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
-		}
-		if info.Draining {
-			node.EvacuationBlocker, node.EvacuationStuck = store.EvacuationBlocker, store.IsEvacuationStuck
-		}
-		if peer.Health.StateDiskFailed {
-			node.FailedDiskCount++
-		}
-		for _, disk := range store.Disks {
-			node.UsedBytes += disk.RecordedBytes
-			node.FreeBytes += disk.FreeBytes
-			if disk.Failed || disk.Stalled && !node.DiskStalled || disk.UnreadableFileCount > 0 {
-				node.FailedDiskCount++
-			}
-		}
-		return node
-	})
-}
-
 func (s *Server) drainNode(c *call, request client.DrainRequest) (noContent, error) {
 	if err := c.requireAllGroups(); err != nil {
 		return noContent{}, err

@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -23,7 +24,7 @@ var (
 	pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 	scalarSchemas        = map[reflect.Type]object{
 		reflect.TypeFor[client.Timestamp]():   {"type": "string", "format": "date-time"},
-		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": cameraStates},
+		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": directory.CameraStates},
 		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": alarmKinds},
 		reflect.TypeFor[client.Track]():       {"type": "string", "enum": listTrackNames()},
 		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, supervisor, administrator}},

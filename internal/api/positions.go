@@ -18,8 +18,11 @@ const maxRadiusMeters = 1_000_000
 
 func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 	features, hasExpired := []client.Feature{}, s.Recording.BuildExpiryCheck()
-	for camera := range s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup) {
-		if camera.Position != nil && !hasExpired(recording.Fix{Camera: camera.ID, Time: camera.PositionTime}) {
+	for _, registered := range s.Fleet.ListCameras() {
+		if !c.principal.CoversGroup(registered.Group) {
+			continue
+		}
+		if camera := s.Directory.DescribeLocally(registered); camera.Position != nil && !hasExpired(recording.Fix{Camera: camera.ID, Time: camera.PositionTime}) {
 			properties := client.FeatureProperties{
 				Camera: camera.ID,
 				Name:   camera.Name,
@@ -33,7 +36,13 @@ func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 			features = append(features, newFeature(*camera.Position, properties))
 		}
 	}
-	return newFeatureCollection(features, nil), nil
+	collection := newFeatureCollection(features, nil)
+	collection.Partial = s.Directory.IsPartial()
+	return collection, nil
+}
+
+func (s *Server) findPositionExtent(c *call) (client.PositionExtent, error) {
+	return client.PositionExtent{Area: s.Directory.FindExtent(c.principal.Groups)}, nil
 }
 
 func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) {
@@ -54,12 +63,13 @@ func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) 
 func runPositionSearch[T any](
 	s *Server, c *call, cameras []*fleet.Camera, period media.TimeRange, search func() (T, error),
 ) (result T, incomplete []client.IncompleteCamera, err error) {
-	gaps := map[media.CameraID]recording.PositionGap{}
+	var ids []media.CameraID
 	for _, camera := range cameras {
 		if c.principal.CoversGroup(camera.Group) {
-			gaps[camera.ID] = s.Recording.FindPositionGap(c.ctx, camera.ID, period)
+			ids = append(ids, camera.ID)
 		}
 	}
+	gaps := s.Recording.FindPositionGaps(c.ctx, ids, period)
 	result, err = search()
 	if unreadable, isPartial := errors.AsType[recording.UnreadablePositionsError](err); isPartial {
 		for _, camera := range unreadable {
@@ -76,12 +86,10 @@ func runPositionSearch[T any](
 }
 
 // listReportedFixes returns the fix in each camera's latest status, which does not wait behind its backlog.
-func (s *Server) listReportedFixes(c *call) (fixes []recording.Fix) {
-	for camera, status := range s.Directory.Statuses(c.ctx) {
-		if status.PositionTime != 0 {
-			fixes = append(fixes, recording.Fix{Camera: camera, Time: status.PositionTime, Position: status.Position})
-		}
-	}
+func (s *Server) listReportedFixes() (fixes []recording.Fix) {
+	s.Directory.ForEachPosition(func(camera media.CameraID, at media.Timestamp, position media.Position) {
+		fixes = append(fixes, recording.Fix{Camera: camera, Time: at, Position: position})
+	})
 	return fixes
 }
 
@@ -93,7 +101,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	search := c.newEvent("positions.search", nil, formatSearch(period, area))
 	s.Audit.Record(search)
 	sightings, incomplete, err := runPositionSearch(s, c, s.Fleet.ListCameras(), period, func() ([]recording.Sighting, error) {
-		return s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
+		return s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes()...)
 	})
 	features := []client.Feature{}
 	var cameras []*fleet.Camera
@@ -109,7 +117,9 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 		}
 	}
 	s.searchSeries.recordSearch(search, area, period, cameras, s.Audit.RecordStep)
-	return newFeatureCollection(features, incomplete), err
+	collection := newFeatureCollection(features, incomplete)
+	collection.Partial = s.Directory.IsPartial()
+	return collection, err
 }
 
 // readArea reads a bounding box, or a center and radius.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +49,8 @@ type Server struct {
 	httpServer     *http.Server
 	streams        streamSet
 	searchSeries   searchSeriesSet
-	cameraLists    listCache
+	viewCount      atomic.Int64
+	reports        atomic.Pointer[decodedReports]
 	metrics        requestMetrics
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -10,8 +9,6 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
-	"example.com/fieldcam/internal/ingest"
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
@@ -19,10 +16,10 @@ import (
 const minShortageDuration = 5 * time.Second
 
 // listShortageAlarms returns at most one alarm, which names every bottleneck.
-func (s *Server) listShortageAlarms(role auth.Role) (alarms alarmList) {
+func (s *Server) listShortageAlarms(state *clusterState, role auth.Role) (alarms alarmList) {
 	var names []string
 	effect := "Unwatched cameras upload slowly"
-	for _, shortage := range s.ListShortages() {
+	for _, shortage := range state.shortages {
 		if shortage.Duration < minShortageDuration {
 			continue
 		}
@@ -30,9 +27,12 @@ func (s *Server) listShortageAlarms(role auth.Role) (alarms alarmList) {
 			effect = "The least watched feeds are at their low rate, and unwatched cameras upload slowly"
 		}
 	}
+	if names = slices.Compact(names); len(names) > maxNamedCount {
+		names = append(names[:maxNamedCount], fmt.Sprintf("%d more bottlenecks", len(names)-maxNamedCount))
+	}
 	if len(names) > 0 {
 		alarms.add(true, client.AlarmShortage, "Capacity is short: %s. %s.%s",
-			strings.Join(slices.Compact(names), "; "), effect, describeSpoolTime(s.Directory.Statuses(context.Background())))
+			strings.Join(names, "; "), effect, describeSpoolTime(state.overview.SpoolMinutes))
 	}
 	return alarms
 }
@@ -62,13 +62,7 @@ func (s *Server) describeBottleneck(shortage controller.Shortage, role auth.Role
 }
 
 // describeSpoolTime gives the time in which the first limited camera's spool would fill with no upload, if any reports it.
-func describeSpoolTime(statuses map[media.CameraID]ingest.CameraStatus) string {
-	minutes := math.Inf(1)
-	for _, status := range statuses {
-		if agent := &status.Agent; status.Connected && agent.RateLimitKbps > 0 && agent.CaptureKbps > 0 && (agent.SpoolFreeMiB > 0 || agent.SpoolFull) {
-			minutes = min(minutes, float64(agent.SpoolFreeMiB)*(8<<20)/1000/float64(agent.CaptureKbps)/60)
-		}
-	}
+func describeSpoolTime(minutes float64) string {
 	switch {
 	case math.IsInf(minutes, 1):
 		return ""

@@ -1,17 +1,17 @@
 package api
 
 import (
-	"cmp"
+	"fmt"
 	"io"
-	"iter"
 	"slices"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/directory"
 )
-
-const largestBacklogCount = 10
 
 func (s *Server) checkLiveness(c *call) error {
 	_, err := io.WriteString(c.response, "ok\n")
@@ -35,24 +35,30 @@ func (s *Server) checkReadiness(c *call) error {
 }
 
 func (s *Server) getStatus(c *call) (client.Status, error) {
-	storage := s.Recording.Status()
+	summary, err := s.Directory.SummarizeFleet(c.ctx, c.principal.Groups)
+	if err != nil {
+		return client.Status{}, err
+	}
+	state := s.readClusterState()
+	storage := state.storage
 	status := client.Status{
 		Version:      s.Version,
 		Time:         s.getClusterTime(),
-		HasQuorum:    s.HasQuorum(),
-		Alarms:       s.listAlarms(c.principal.Role),
-		Nodes:        s.describeNodes(storage),
-		CameraTotals: summarizeCameras(s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup)),
+		HasQuorum:    state.hasQuorum,
+		Alarms:       s.listAlarms(state, c.principal.Grant),
+		Nodes:        state.nodes,
+		CameraTotals: describeTotals(summary),
 		Archive:      describeArchive(storage.Archive),
 		Storage: client.StorageStatus{
 			DaysLeft: storage.DaysLeft, CheckedAt: storage.CheckedAt, RepairComplete: storage.RepairComplete,
 			RepairProgress:       storage.RepairProgress,
 			UnderReplicatedBytes: storage.UnderReplicatedBytes, UnavailableBytes: storage.UnavailableBytes,
+			SingleDomainBytes: storage.SingleDomainBytes, RepairDeferredBytes: storage.DeferredBytes,
 		},
 	}
-	loads := s.Ownership.Loads()
+	status.Advice, status.CriticalDomains = adviseOnLayout(s.Nodes.List())
 	for index, node := range status.Nodes {
-		status.Nodes[index].OwnedCameraCount = loads[mesh.NodeID(node.ID)].Owned
+		status.Nodes[index].Index = slices.Contains(s.Index.ListIndexNodes(), mesh.NodeID(node.ID))
 		if node.Reachable {
 			status.Storage.UsedBytes += node.UsedBytes
 			status.Storage.FreeBytes += node.FreeBytes
@@ -61,24 +67,32 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	return status, nil
 }
 
-func summarizeCameras(cameras iter.Seq[client.Camera]) client.CameraTotals {
-	totals := client.CameraTotals{CameraCounts: map[client.CameraState]int{}}
-	for _, state := range cameraStates {
-		totals.CameraCounts[state] = 0
+func adviseOnLayout(nodes []control.NodeInfo) (sentences, criticalDomains []string) {
+	advice := voters.AssessDomains(nodes)
+	if advice.Text != "" {
+		sentences = append(sentences, advice.Text)
 	}
-	largest := make([]client.Camera, 0, largestBacklogCount+1)
-	for camera := range cameras {
-		totals.CameraCounts[camera.State]++
-		totals.BacklogBytes += camera.BacklogBytes
-		if camera.SpoolFull {
-			totals.FullSpoolCount++
-		}
-		if camera.BacklogBytes > 0 {
-			index, _ := slices.BinarySearchFunc(largest, camera.BacklogBytes,
-				func(other client.Camera, size int64) int { return cmp.Compare(size, other.BacklogBytes) })
-			largest = slices.Insert(largest, index, camera)[:min(len(largest)+1, largestBacklogCount)]
+	open := control.ListOpenSubclusters(nodes)
+	for _, subcluster := range control.ListSubclusters(nodes) {
+		switch servingCount := len(control.FilterNodes(control.FilterSubcluster(nodes, subcluster), control.NodeInfo.IsServing)); {
+		case servingCount > control.MaxSubclusterSize:
+			sentences = append(sentences, fmt.Sprintf("Subcluster %d has %d nodes, more than %d. To divide it, drain and remove %d of them, and join them again.",
+				subcluster, servingCount, control.MaxSubclusterSize, servingCount-control.MaxSubclusterSize))
+		case servingCount > 0 && !slices.Contains(open, subcluster):
+			sentences = append(sentences, fmt.Sprintf("Subcluster %d takes no new cameras until it has 3 nodes in 2 failure domains.", subcluster))
 		}
 	}
-	totals.LargestBacklogs = largest
+	return sentences, advice.CriticalDomains
+}
+
+func describeTotals(summary directory.FleetSummary) client.CameraTotals {
+	totals := client.CameraTotals{
+		CameraCounts: map[client.CameraState]int{}, FullSpoolCount: summary.Totals.FullSpoolCount, BacklogBytes: summary.Totals.BacklogBytes,
+		DeferringCount: summary.Totals.DeferringCount, DeferredBytes: summary.Totals.DeferredBytes,
+		LargestBacklogs: append([]client.Camera{}, summary.LargestBacklogs...), Partial: summary.IsPartial,
+	}
+	for index, state := range directory.CameraStates {
+		totals.CameraCounts[state] = summary.Totals.CountByState[index]
+	}
 	return totals
 }

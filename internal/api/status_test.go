@@ -11,13 +11,14 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/store"
 )
 
-// clusterState is what node 1 of 4 knows. Node 4 is a voter only.
-type clusterState struct {
+// nodeKnowledge is what node 1 of 4 knows. Node 4 is a voter only.
+type nodeKnowledge struct {
 	Mesh
 	peers        []mesh.PeerState
 	health       mesh.Health
@@ -27,11 +28,12 @@ type clusterState struct {
 	rules        []recording.RetentionRule
 }
 
-func (s *clusterState) Self() mesh.Member       { return mesh.Member{Node: 1} }
-func (s *clusterState) Peers() []mesh.PeerState { return s.peers }
-func (s *clusterState) Links() []mesh.PeerState { return s.peers }
+func (s *nodeKnowledge) Self() mesh.Member                { return mesh.Member{Node: 1} }
+func (s *nodeKnowledge) ListNodeStates() []mesh.PeerState { return s.peers }
+func (s *nodeKnowledge) Peers() []mesh.PeerState          { return s.peers }
+func (s *nodeKnowledge) Links() []mesh.PeerState          { return s.peers }
 
-func (s *clusterState) ClockOffsets() map[mesh.NodeID]time.Duration { return s.clockOffsets }
+func (s *nodeKnowledge) ClockOffsets() map[mesh.NodeID]time.Duration { return s.clockOffsets }
 
 func TestAlarmsFollowClusterState(t *testing.T) {
 	controlState := controltest.NewStore()
@@ -39,35 +41,35 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 	require.NoError(t, err)
 	type kinds = []client.AlarmKind
 	for name, test := range map[string]struct {
-		changeState func(*clusterState)
+		changeState func(*nodeKnowledge)
 		expected    kinds
 	}{
-		"25 h of disk":    {func(s *clusterState) { s.storage.DaysLeft = new(25.0 / 24) }, kinds{client.AlarmDiskFilling}},
-		"13 days of disk": {func(s *clusterState) { s.storage.DaysLeft = new(13.0) }, kinds{client.AlarmDiskFilling}},
-		"15 days of disk": {func(s *clusterState) { s.storage.DaysLeft = new(15.0) }, nil},
-		"retention ends the growth in time": {func(s *clusterState) {
+		"25 h of disk":    {func(s *nodeKnowledge) { s.storage.DaysLeft = new(25.0 / 24) }, kinds{client.AlarmDiskFilling}},
+		"13 days of disk": {func(s *nodeKnowledge) { s.storage.DaysLeft = new(13.0) }, kinds{client.AlarmDiskFilling}},
+		"15 days of disk": {func(s *nodeKnowledge) { s.storage.DaysLeft = new(15.0) }, nil},
+		"retention ends the growth in time": {func(s *nodeKnowledge) {
 			s.storage.DaysLeft = new(4.0)
 			s.rules = []recording.RetentionRule{{Group: "patrol", Period: 72 * time.Hour}}
 		}, nil},
-		"degraded node":       {func(s *clusterState) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
-		"wrong clock":         {func(s *clusterState) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
-		"23 h of disk":        {func(s *clusterState) { s.storage.DaysLeft = new(23.0 / 24) }, kinds{client.AlarmDiskLow}},
-		"no quorum":           {func(s *clusterState) { s.hasQuorum = false }, kinds{client.AlarmQuorumLost}},
-		"one node down":       {func(s *clusterState) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
-		"peer without quorum": {func(s *clusterState) { s.peers[0].Health.LacksQuorum = true }, kinds{client.AlarmNodeDown}},
-		"local disk full":     {func(s *clusterState) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
-		"state disk failed":   {func(s *clusterState) { s.peers[0].Health.StateDiskFailed = true }, kinds{client.AlarmDiskFault}},
-		"one of two disks stalled": {func(s *clusterState) {
+		"degraded node":       {func(s *nodeKnowledge) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
+		"wrong clock":         {func(s *nodeKnowledge) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
+		"23 h of disk":        {func(s *nodeKnowledge) { s.storage.DaysLeft = new(23.0 / 24) }, kinds{client.AlarmDiskLow}},
+		"no quorum":           {func(s *nodeKnowledge) { s.hasQuorum = false }, kinds{client.AlarmQuorumLost}},
+		"one node down":       {func(s *nodeKnowledge) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
+		"peer without quorum": {func(s *nodeKnowledge) { s.peers[0].Health.LacksQuorum = true }, kinds{client.AlarmNodeDown}},
+		"local disk full":     {func(s *nodeKnowledge) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
+		"state disk failed":   {func(s *nodeKnowledge) { s.peers[0].Health.StateDiskFailed = true }, kinds{client.AlarmDiskFault}},
+		"one of two disks stalled": {func(s *nodeKnowledge) {
 			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Stalled: true}}}}
 		}, kinds{client.AlarmDiskFault}},
-		"one of two disks failed": {func(s *clusterState) {
+		"one of two disks failed": {func(s *nodeKnowledge) {
 			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Failed: true}}}}
 		}, kinds{client.AlarmDiskFault}},
-		"one writable node": {func(s *clusterState) {
+		"one writable node": {func(s *nodeKnowledge) {
 			s.health.DiskFull, s.peers[1].Health.DiskStalled = true, true
 		}, kinds{client.AlarmNotSaving, client.AlarmDiskFault}},
 	} {
-		state := &clusterState{hasQuorum: true, clockOffsets: map[mesh.NodeID]time.Duration{1: time.Second}}
+		state := &nodeKnowledge{hasQuorum: true, clockOffsets: map[mesh.NodeID]time.Duration{1: time.Second}}
 		nodes := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, VoterOnly: true}}
 		for _, node := range nodes[1:] {
 			state.peers = append(state.peers, mesh.PeerState{Member: mesh.Member{Node: node.ID}, Reachable: true})
@@ -79,12 +81,13 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 			HasQuorum: func() bool { return state.hasQuorum }, Health: func() mesh.Health { return state.health },
 			DescribeRecovery: func() string { return "Start node3." },
 		}}
+		joined := server.joinClusterState(&directory.Overview{}, subclusterReport{Storage: state.storage}, nil)
 		if !state.hasQuorum {
-			require.Contains(t, server.computeAlarms(viewer, state.storage, state.rules)[0].Message, ". Start node3.")
+			require.Contains(t, server.computeAlarms(viewer, joined, state.rules)[0].Message, ". Start node3.")
 		}
 		readKind := func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }
-		require.ElementsMatch(t, test.expected, convertSlice(server.computeAlarms(administrator, state.storage, state.rules), readKind), name)
-		require.NotContains(t, convertSlice(server.computeAlarms(viewer, state.storage, state.rules), readKind), client.AlarmDiskFilling, name)
+		require.ElementsMatch(t, test.expected, convertSlice(server.computeAlarms(administrator, joined, state.rules), readKind), name)
+		require.NotContains(t, convertSlice(server.computeAlarms(viewer, joined, state.rules), readKind), client.AlarmDiskFilling, name)
 	}
 }
 
@@ -128,18 +131,6 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 func TestClientsAreNotSentToNodesThatPredateARestore(t *testing.T) {
 	nodes := []control.NodeInfo{{APIURL: "https://production", PredatesRestore: true}, {APIURL: "https://drill"}}
 	require.Equal(t, []string{"https://drill"}, ListAddresses(nodes))
-}
-
-func TestSummaryKeepsTheLargestBacklogsInOrder(t *testing.T) {
-	var cameras []client.Camera
-	for index := range int64(23) {
-		cameras = append(cameras, client.Camera{State: client.CameraLive, BacklogBytes: index * 7 % 23})
-	}
-	totals := summarizeCameras(slices.Values(cameras))
-	require.Equal(t, 23, totals.CameraCounts[client.CameraLive])
-	require.EqualValues(t, 253, totals.BacklogBytes)
-	require.Equal(t, []int64{22, 21, 20, 19, 18, 17, 16, 15, 14, 13},
-		convertSlice(totals.LargestBacklogs, func(camera client.Camera) int64 { return camera.BacklogBytes }))
 }
 
 func TestDrainingNodeSavesNoFramesWithoutAQuorum(t *testing.T) {

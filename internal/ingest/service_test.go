@@ -95,40 +95,6 @@ func TestObservedPollIntervalIncludesTheWaitForAWorker(t *testing.T) {
 	require.Eventually(t, func() bool { return !isIntervalLong() }, testTimeout, retryInterval)
 }
 
-func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
-	f, stateDirectory := newFixture(t), t.TempDir()
-	NewDirectory(f.services[ownerIndex], t.TempDir())
-	directory := NewDirectory(f.services[edgeIndex], stateDirectory)
-	f.dialPath(edgeIndex).completeHandshake(f.key, enrolledHello)
-	require.Eventually(t, func() bool { return len(directory.Statuses(t.Context())) == 1 }, testTimeout, retryInterval)
-	f.meshes.Stop(ownerIndex)
-	require.NoError(t, directory.saveStatuses(t.Context(), func(media.CameraID, media.Timestamp) bool { return false }))
-
-	status, exists := NewDirectory(f.services[replicaIndex], stateDirectory).Status(t.Context(), testCamera)
-	require.True(t, exists)
-	require.Equal(t, enrolledSpool, status.Spool)
-	require.WithinDuration(t, time.Now(), status.LastContact.Time(), 2*testTimeout)
-}
-
-func TestDirectoryReportsAReachableNodeThatSendsNoStatuses(t *testing.T) {
-	f := newFixture(t)
-	directory, owner := NewDirectory(f.services[edgeIndex], t.TempDir()), f.meshes.Meshes[ownerIndex].Self().Node
-	directory.Statuses(t.Context())
-	require.Eventually(t, func() bool { return directory.LacksStatusesOf(owner) }, testTimeout, retryInterval)
-	NewDirectory(f.services[ownerIndex], t.TempDir())
-	require.Eventually(t, func() bool {
-		directory.Statuses(t.Context())
-		return !directory.LacksStatusesOf(owner)
-	}, testTimeout, retryInterval)
-}
-
-func TestCameraGoesOfflineAfterABackwardStepOfClusterTime(t *testing.T) {
-	now := media.NewTimestamp(time.Now())
-	statuses := map[media.CameraID]CameraStatus{testCamera: {Connected: true, LastContact: now.Add(time.Hour)}}
-	statuses = mergeStatuses(now, statuses, nil)
-	require.False(t, mergeStatuses(now.Add(time.Minute), statuses, nil)[testCamera].Connected)
-}
-
 func TestPollDelayGrowsWhileAShardIsBlocked(t *testing.T) {
 	service := newFixture(t).services[ownerIndex]
 	service.pollers[0].mutex.Lock()

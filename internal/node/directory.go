@@ -1,20 +1,34 @@
 package node
 
 import (
-	"context"
-
-	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
 )
 
 func (n *node) buildDirectory() error {
-	n.directory = ingest.NewDirectory(n.ingest, n.settings.StateDirectory)
-	n.addComponent("camera directory", func(ctx context.Context) error { return n.directory.Run(ctx, n.buildPositionExpiryCheck) })
+	n.directory = directory.New(directory.Config{
+		Mesh:             n.mesh,
+		Index:            n.index,
+		Store:            n.cluster.Store(),
+		Nodes:            n.cluster.Nodes(),
+		Fleet:            n.fleet,
+		StateDirectory:   n.settings.StateDirectory,
+		ListOwnStatuses:  n.ingest.Statuses,
+		BuildReport:      func() *directory.Report { return n.api.BuildReport() },
+		HasQuorum:        n.cluster.HasQuorum,
+		LookupRecord:     n.ownership.Lookup,
+		HasKnownFootage:  n.recording.HasKnownFootage,
+		GetUploadPolicy:  n.upload.GetPolicy,
+		BuildExpiryCheck: n.buildPositionExpiryCheck,
+		Logger:           n.logger,
+		Registerer:       n.registry,
+	})
+	n.addComponent("camera directory", n.directory.Run)
 	return nil
 }
 
-func (n *node) buildPositionExpiryCheck() ingest.ExpiryCheck {
+func (n *node) buildPositionExpiryCheck() func(media.CameraID, media.Timestamp) bool {
 	hasExpired := n.recording.BuildExpiryCheck()
 	return func(camera media.CameraID, at media.Timestamp) bool {
 		return hasExpired(recording.Fix{Camera: camera, Time: at})

@@ -22,6 +22,7 @@ import (
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
@@ -63,7 +64,7 @@ type node struct {
 	ownership *ownership.Service
 	ingest    *ingest.Service
 	shortage  *shortage.Service
-	directory *ingest.Directory
+	directory *directory.Directory
 	events    ingest.EventRecorder
 	devices   audit.DeviceHistories
 	fleet     *fleet.Registry
@@ -106,8 +107,8 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 		return err
 	}
 	builders := []func() error{
-		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildDirectory, n.buildShortage,
-		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildAPI, n.buildRTSP,
+		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage,
+		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

@@ -125,13 +125,17 @@ func TestOneCutLink(t *testing.T) {
 	owner, third := f.newClient(t, ownerIndex, token), f.newClient(t, thirdIndex, token)
 	require.NoError(t, errors.Join(f.CutLink(ownerIndex, thirdIndex), f.CutLink(thirdIndex, ownerIndex)))
 
-	t.Run("a streaming camera is not offline", func(t *testing.T) {
-		waitUntil(t, "the third node has no current status", func() bool {
+	t.Run("a streaming camera stays live", func(t *testing.T) {
+		// A status that is this much later than the cut has come through the replica's node.
+		relayedFrom := client.NewTimestamp(time.Now().Add(4 * time.Second))
+		var states []client.CameraState
+		waitUntil(t, "the third node has a status from after the cut", func() bool {
 			status, _ := third.GetStatus(t.Context())
 			camera, _ = third.GetCamera(t.Context(), key.ID)
-			return len(status.Nodes) > 0 && !status.Nodes[ownerIndex].Reachable && (camera.State != client.CameraLive || camera.OwnerNode-1 != ownerIndex)
+			states = append(states, camera.State)
+			return len(status.Nodes) > 0 && !status.Nodes[ownerIndex].Reachable && camera.State == client.CameraLive && camera.LastContact > relayedFrom
 		})
-		require.NotEqual(t, client.CameraOffline, camera.State)
+		require.NotContains(t, states, client.CameraOffline)
 	})
 	t.Run("an idempotency key adds one event", func(t *testing.T) {
 		for index := range 3 {

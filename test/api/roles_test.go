@@ -61,6 +61,7 @@ var routeCases = []struct {
 	{"GET /api/v1/cameras", "", viewer, 200, 200},
 	{"GET /api/v1/groups", "", viewer, 200, 200},
 	{"GET /api/v1/live", "", viewer, 426, 426}, // The request is not a WebSocket upgrade.
+	{"GET /api/v1/camera-view", "", viewer, 426, 426},
 	{"GET /api/v1/cameras/{id}", "", viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/timeline", "?PERIOD", viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/replay", "?PERIOD", viewer, 200, 404},
@@ -69,6 +70,7 @@ var routeCases = []struct {
 	{"GET /api/v1/map/tile", "?z=0&x=0&y=0", viewer, 404, 404},
 	{"GET /api/v1/map/places", "?address=Main", viewer, 404, 404},
 	{"GET /api/v1/positions", "", viewer, 200, 200},
+	{"GET /api/v1/positions/extent", "", viewer, 200, 200},
 	{"GET /api/v1/positions/search", "?bbox=0,0,1,1&PERIOD", viewer, 200, 200},
 	{"GET /api/v1/cameras/{id}/upload", "", viewer, 200, 404},
 	{"POST /api/v1/cameras/{id}/footage-requests", ` {"start":"2020-01-01T00:00:00Z","end":"2020-01-01T00:01:00Z"}`, viewer, 200, 404},

@@ -58,6 +58,7 @@ func TestAgentDetailsLastAsLongAsTheirRun(t *testing.T) {
 	status.observeAgent(1, wire.AgentStatus{Details: details})
 	status.observeAgent(2, wire.AgentStatus{})
 	require.Equal(t, details, status.Agent.Details)
-	require.Equal(t, details, MergeStatuses(status, CameraStatus{Run: 1, AgentReportedAt: 3}).Agent.Details, "after a failover")
-	require.Nil(t, MergeStatuses(status, CameraStatus{Run: 2, AgentReportedAt: 3}).Agent.Details, "after a restart")
+	status.Run = 2
+	status.observeAgent(3, wire.AgentStatus{})
+	require.Nil(t, status.Agent.Details, "after a restart")
 }

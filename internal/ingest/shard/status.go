@@ -72,23 +72,6 @@ func (s *CameraStatus) ClampTimes(now media.Timestamp) {
 	}
 }
 
-// MergeStatuses combines what two owners knew of one camera. The second wins a tie.
-func MergeStatuses(older, newer CameraStatus) CameraStatus {
-	if older.LastContact > newer.LastContact {
-		older, newer = newer, older
-	}
-	newer.Connected = newer.Connected || older.Connected
-	newer.LastVideo = max(newer.LastVideo, older.LastVideo)
-	if older.PositionTime > newer.PositionTime {
-		newer.Position, newer.PositionTime = older.Position, older.PositionTime
-	}
-	if older.AgentReportedAt > newer.AgentReportedAt {
-		newer.Agent, newer.AgentReportedAt = older.Agent, older.AgentReportedAt
-	}
-	newer.inheritDetails(older.Agent.Details)
-	return newer
-}
-
 // AppendStatuses appends the status of each camera that has, or recently had, a session with this shard.
 func (s *Shard) AppendStatuses(statuses []CameraStatus, now media.Instant) []CameraStatus {
 	clusterTime, _ := s.config.Network.ClusterTime()

@@ -1,0 +1,234 @@
+package directory
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+)
+
+// version numbers the changes of one rowSet.
+type version uint64
+
+// summary is what searches, totals and maps need of one camera.
+type summary struct {
+	// state is an index of CameraStates.
+	state                                uint8
+	isSpoolFull, isDeferring, overBudget bool
+	owner                                mesh.NodeID
+	backlogBytes                         int64
+	// spoolMinutes is the time in which the spool of a rate-limited camera would fill with no upload, or +Inf.
+	spoolMinutes float64
+	// position is valid if positionTime is not zero.
+	position     media.Position
+	positionTime media.Timestamp
+}
+
+// row is one registered camera in a rowSet.
+type row struct {
+	summary
+	camera *fleet.Camera
+	group  *group
+	// searchKey is the camera's name under normalizeText.
+	searchKey string
+	// version is that of the last change of the camera's description, and unitVersion that of its client.Unit.
+	version, unitVersion version
+	// gridSlot and groupSlot are its indexes in the grid's cell and in group.units, while it has a position.
+	gridSlot, groupSlot int
+}
+
+// group holds the totals and the units of one camera group.
+type group struct {
+	name, searchKey string
+	totals          Totals
+	cameraCount     int
+	units           []*row
+}
+
+// Totals sums the cameras of some groups.
+type Totals struct {
+	// CountByState is indexed like CameraStates.
+	CountByState [9]int
+	// DeferredBytes is the part of BacklogBytes that is on the DeferringCount cameras that defer their uploads.
+	FullSpoolCount, DeferringCount int
+	BacklogBytes, DeferredBytes    int64
+}
+
+// addSummary adds a camera if sign is 1, and subtracts it if sign is -1.
+func (t *Totals) addSummary(camera *summary, sign int) {
+	t.CountByState[camera.state] += sign
+	t.BacklogBytes += int64(sign) * camera.backlogBytes
+	if camera.isSpoolFull {
+		t.FullSpoolCount += sign
+	}
+	if camera.isDeferring {
+		t.DeferringCount += sign
+		t.DeferredBytes += int64(sign) * camera.backlogBytes
+	}
+}
+
+func (t *Totals) addTotals(other *Totals) {
+	for state, count := range other.CountByState {
+		t.CountByState[state] += count
+	}
+	t.FullSpoolCount, t.DeferringCount = t.FullSpoolCount+other.FullSpoolCount, t.DeferringCount+other.DeferringCount
+	t.BacklogBytes, t.DeferredBytes = t.BacklogBytes+other.BacklogBytes, t.DeferredBytes+other.DeferredBytes
+}
+
+// rowSet has a row for each registered camera, with the indexes that answer a console without a scan of the fleet. It does no I/O.
+type rowSet struct {
+	// identity tells the versions of this set from those of any other.
+	identity uint64
+	version  version
+	// policyVersion is that of the last change of an upload policy, which may change any description.
+	policyVersion version
+	rows          map[media.CameraID]*row
+	groups        map[string]*group
+	grid          grid
+	// limited has the rows with a finite spoolMinutes, and overBudget those with a modem past its budget.
+	limited, overBudget map[*row]struct{}
+	// sorted has the rows in the order of the registry's list.
+	sorted     []*row
+	isUnsorted bool
+}
+
+func newRowSet() *rowSet {
+	return &rowSet{
+		identity: rand.Uint64(), rows: map[media.CameraID]*row{}, groups: map[string]*group{}, grid: grid{},
+		limited: map[*row]struct{}{}, overBudget: map[*row]struct{}{},
+	}
+}
+
+// putRow adds or replaces the row of camera.
+func (s *rowSet) putRow(camera *fleet.Camera, next summary) {
+	s.version++
+	known := s.rows[camera.ID]
+	if known != nil && known.camera != camera {
+		s.removeRow(camera.ID)
+		known = nil
+	}
+	if known == nil {
+		known = s.addRow(camera)
+	}
+	known.group.totals.addSummary(&known.summary, -1)
+	known.group.totals.addSummary(&next, 1)
+	if next.positionTime != known.positionTime || next.state != known.state {
+		known.unitVersion = s.version
+	}
+	isMoved := (known.positionTime == 0) != (next.positionTime == 0) || findCell(known.position) != findCell(next.position)
+	if isMoved {
+		s.removeUnit(known)
+	}
+	if known.summary, known.version = next, s.version; isMoved {
+		s.addUnit(known)
+	}
+	setMembership(s.limited, known, !math.IsInf(next.spoolMinutes, 1))
+	setMembership(s.overBudget, known, next.overBudget)
+}
+
+func setMembership(set map[*row]struct{}, member *row, isMember bool) {
+	if isMember {
+		set[member] = struct{}{}
+	} else {
+		delete(set, member)
+	}
+}
+
+func (s *rowSet) addRow(camera *fleet.Camera) *row {
+	if s.groups[camera.Group] == nil {
+		s.groups[camera.Group] = &group{name: camera.Group, searchKey: normalizeText(camera.Group)}
+	}
+	added := &row{camera: camera, group: s.groups[camera.Group], searchKey: normalizeText(camera.Name), unitVersion: s.version}
+	added.group.cameraCount++
+	added.group.totals.addSummary(&added.summary, 1)
+	s.rows[camera.ID], s.isUnsorted = added, true
+	return added
+}
+
+func (s *rowSet) removeRow(camera media.CameraID) {
+	removed := s.rows[camera]
+	if removed == nil {
+		return
+	}
+	s.removeUnit(removed)
+	removed.group.totals.addSummary(&removed.summary, -1)
+	if removed.group.cameraCount--; removed.group.cameraCount == 0 {
+		delete(s.groups, removed.group.name)
+	}
+	delete(s.limited, removed)
+	delete(s.overBudget, removed)
+	delete(s.rows, camera)
+	s.isUnsorted = true
+}
+
+func (s *rowSet) addUnit(unit *row) {
+	if unit.positionTime != 0 {
+		cell := findCell(unit.position)
+		unit.gridSlot, unit.groupSlot = len(s.grid[cell]), len(unit.group.units)
+		s.grid[cell], unit.group.units = append(s.grid[cell], unit), append(unit.group.units, unit)
+	}
+}
+
+func (s *rowSet) removeUnit(unit *row) {
+	if unit.positionTime == 0 {
+		return
+	}
+	cell := findCell(unit.position)
+	if s.grid[cell] = removeSlot(s.grid[cell], unit, func(other *row) *int { return &other.gridSlot }); len(s.grid[cell]) == 0 {
+		delete(s.grid, cell)
+	}
+	unit.group.units = removeSlot(unit.group.units, unit, func(other *row) *int { return &other.groupSlot })
+}
+
+// removeSlot moves the last of rows to the slot of removed.
+func removeSlot(rows []*row, removed *row, getSlot func(*row) *int) []*row {
+	last := rows[len(rows)-1]
+	rows[*getSlot(removed)], *getSlot(last) = last, *getSlot(removed)
+	return slices.Delete(rows, len(rows)-1, len(rows))
+}
+
+func (s *rowSet) sortRows(cameras []*fleet.Camera) {
+	s.sorted, s.isUnsorted = make([]*row, 0, len(cameras)), false
+	for _, camera := range cameras {
+		if known := s.rows[camera.ID]; known != nil {
+			s.sorted = append(s.sorted, known)
+		}
+	}
+}
+
+// groupFilter is the set of the groups that a caller may see. It is nil for all groups.
+type groupFilter map[*group]struct{}
+
+func (s *rowSet) buildGroupFilter(names []string) groupFilter {
+	if slices.Contains(names, auth.AllGroups) {
+		return nil
+	}
+	filter := groupFilter{}
+	for _, name := range names {
+		if allowed := s.groups[name]; allowed != nil {
+			filter[allowed] = struct{}{}
+		}
+	}
+	return filter
+}
+
+func (f groupFilter) allows(candidate *group) bool {
+	_, isAllowed := f[candidate]
+	return f == nil || isAllowed
+}
+
+func (s *rowSet) sumTotals(filter groupFilter) (totals Totals) {
+	for _, candidate := range s.groups {
+		if filter.allows(candidate) {
+			totals.addTotals(&candidate.totals)
+		}
+	}
+	return totals
+}
+
+func (r *row) getState() client.CameraState { return CameraStates[r.state] }
