@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/textmatch"
 )
@@ -52,28 +53,40 @@ func (s *Server) listModemUsage(c *call) (list client.ModemUsageList, err error)
 	if c.query.err != nil {
 		return list, c.query.err
 	}
-	usage, err := s.Modems.ListUsage(month)
-	list.Modems = []client.ModemUsage{}
+	appendCounts, err := s.Modems.OpenMonth(c.ctx, month)
+	if err != nil {
+		return list, err
+	}
+	// Only the page is described, and the sort moves small elements, since a state has 300,000 modems.
+	type rankedModem struct {
+		byteCount uint64
+		camera    *fleet.Camera
+		position  int
+	}
+	var counts []modemhistory.ModemCounts
+	var ranked []rankedModem
 	for _, camera := range s.Fleet.ListCameras() {
 		if !c.principal.CoversGroup(camera.Group) || !matchesSearch(search, camera.Name, camera.Group) {
 			continue
 		}
-		for name, counts := range usage[camera.ID] {
-			list.TotalBytes += int64(counts.Sent + counts.Received)
-			list.Modems = append(list.Modems, client.ModemUsage{
-				Camera:     camera.ID,
-				CameraName: camera.Name,
-				Group:      camera.Group,
-				Modem:      name,
-				ModemMonth: describeMonth(month, counts),
-			})
+		counts = appendCounts(counts, camera.ID)
+		for _, modem := range counts[len(ranked):] {
+			byteCount := modem.ByteCounts.Sent + modem.ByteCounts.Received
+			list.TotalBytes, ranked = list.TotalBytes+int64(byteCount), append(ranked, rankedModem{byteCount, camera, len(ranked)})
 		}
 	}
-	slices.SortFunc(list.Modems, func(a, b client.ModemUsage) int {
-		byTraffic := cmp.Compare(b.SentBytes+b.ReceivedBytes, a.SentBytes+a.ReceivedBytes)
-		return cmp.Or(byTraffic, cmp.Compare(a.Camera, b.Camera), cmp.Compare(a.Modem, b.Modem))
+	slices.SortFunc(ranked, func(a, b rankedModem) int {
+		if a.byteCount != b.byteCount {
+			return cmp.Compare(b.byteCount, a.byteCount)
+		}
+		return cmp.Or(cmp.Compare(a.camera.ID, b.camera.ID), cmp.Compare(counts[a.position].Name, counts[b.position].Name))
 	})
-	list.TotalCount = len(list.Modems)
-	list.Modems = selectPage(list.Modems, offset, limit)
-	return list, err
+	list.TotalCount = len(ranked)
+	list.Modems = convertSlice(selectPage(ranked, offset, limit), func(modem rankedModem) client.ModemUsage {
+		return client.ModemUsage{
+			Camera: modem.camera.ID, CameraName: modem.camera.Name, Group: modem.camera.Group,
+			Modem: counts[modem.position].Name, ModemMonth: describeMonth(month, counts[modem.position].ByteCounts),
+		}
+	})
+	return list, nil
 }

@@ -38,6 +38,8 @@ type TableConfig[Key comparable, Value any] struct {
 	// that a node has dropped because it is no index node. They run under the table's lock, and must not call it.
 	OnChange func([]Entry[Key, Value])
 	OnDrop   func([]Key)
+	// Sync, if set, makes durable what OnChange has received, before this node confirms it.
+	Sync func() error
 }
 
 // Table is a Stream in memory that keeps the latest value of each key. An index node has the values of all processes. Any other
@@ -184,7 +186,12 @@ func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
 	return nil
 }
 
-func (*tableStore[Key, Value]) Sync() error { return nil }
+func (s *tableStore[Key, Value]) Sync() error {
+	if s.config.Sync == nil {
+		return nil
+	}
+	return s.config.Sync()
+}
 
 func (s *tableStore[Key, Value]) DropSynced(synced Cursors) {
 	t := (*Table[Key, Value])(s)

@@ -17,6 +17,7 @@ type collector struct {
 	mutex     sync.Mutex
 	cameras   map[media.CameraID]*cameraState
 	rows      []row
+	readings  []usageEntry
 	pollCount uint64
 	// servedAt is the last second of service, and servedSeconds has a bit for each one in its minute.
 	servedAt      media.Timestamp
@@ -30,6 +31,8 @@ type cameraState struct {
 	firstSecond byte
 	hasChanged  bool
 	lastPoll    uint64
+	// emitted is the last reading that takeRows has had.
+	emitted usageEntry
 }
 
 func newCollector() collector {
@@ -47,7 +50,8 @@ func (c *collector) addReports(reports iter.Seq[Report]) {
 			c.cameras[report.Camera] = state
 		}
 		state.lastPoll = c.pollCount
-		if report.Time == state.latest.Time {
+		// The next report of an idle camera may be dated just before the heartbeat that repeated its last one.
+		if age := state.latest.Time.Sub(report.Time); age >= 0 && age <= contactTimeout {
 			continue
 		}
 		// The previous report also stands for the seconds whose reports were lost or fell between two polls.
@@ -86,8 +90,11 @@ func (c *collector) emitRows(state *cameraState) {
 	report := state.latest
 	key := append(encodeMinuteKey(report.Time, report.Camera, c.process), state.firstSecond)
 	c.rows = append(c.rows, newRow(key, state.reportCount, state.totals))
-	if report.Run != 0 {
-		c.rows = append(c.rows, newReadingRow(report))
+	if report.Run == 0 {
+		return
+	}
+	if reading := newReading(report); reading.Key != state.emitted.Key || reading.Value.ByteCount != state.emitted.Value.ByteCount {
+		c.readings, state.emitted = append(c.readings, reading), reading
 	}
 }
 
@@ -99,7 +106,7 @@ func (c *collector) listUnflushedMinutes(camera media.CameraID) (rows []row) {
 		c.emitRows(state)
 	}
 	for _, r := range c.rows {
-		if r.Key[0] == keyMinute && r.getCamera() == camera {
+		if r.getCamera() == camera {
 			rows = append(rows, r)
 		}
 	}
@@ -107,7 +114,7 @@ func (c *collector) listUnflushedMinutes(camera media.CameraID) (rows []row) {
 }
 
 // takeRows returns what has changed since the last call, and forgets the cameras that have left this node.
-func (c *collector) takeRows() []row {
+func (c *collector) takeRows() ([]row, []usageEntry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for camera, state := range c.cameras {
@@ -116,7 +123,7 @@ func (c *collector) takeRows() []row {
 			delete(c.cameras, camera)
 		}
 	}
-	rows := c.rows
-	c.rows = nil
-	return rows
+	rows, readings := c.rows, c.readings
+	c.rows, c.readings = nil, nil
+	return rows, readings
 }

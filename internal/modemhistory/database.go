@@ -23,8 +23,8 @@ import (
 //
 //	'm' hour 4, camera 4, minute 4, process 8 -> minuteTotals; the version counts its reports
 //	'm' hour 4, serviceCamera, minute 4, process 8 -> nothing; the version has a bit for each second of service
-//	'u' camera 4                              -> settledUsage; the version counts its bytes
-//	'u' camera 4, run 8, month 4              -> reading; the version counts its bytes
+//	'u' camera 4                              -> storedSettledUsage; the version counts its bytes
+//	'u' camera 4, run 8, month 4              -> storedReading; the version counts its bytes
 //
 // A minute's key may end with one more byte: the second of its first report. Readers ignore bytes that they do not know.
 const (
@@ -104,7 +104,7 @@ type database struct {
 	openCount atomic.Uint64
 }
 
-// ensureOpen opens the database unless it is working. It sets aside a corrupt one, which the peers refill.
+// ensureOpen opens the database unless it is working. It sets aside a corrupt one.
 func (d *database) ensureOpen() {
 	if d.monitor != nil && d.monitor.Err() == nil {
 		return
@@ -130,7 +130,7 @@ func (d *database) close() {
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
 	if d.pebble != nil {
-		_ = d.pebble.Close() // The peers have the rows that this may lose.
+		_ = d.pebble.Close() // Other nodes have the rows that this may lose.
 		d.pebble = nil
 	}
 }

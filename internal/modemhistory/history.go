@@ -1,11 +1,11 @@
 // Package modemhistory owns each modem's bytes per month, and its capacity, round trip and loss for
 // each minute of the last 24 hours.
 //
-// A camera's owner aggregates the agent's reports into rows, stores them in a Pebble database and
-// pushes them to its peers: byte counts to all, minutes to one. Of two rows with one key the higher
-// version wins, so copies merge in any order and nothing needs a quorum.
+// A camera's owner aggregates the agent's reports into rows, and stores them in a Pebble database. It forwards the byte
+// counts to the index nodes as an index.Table, and pushes each minute to one node of its subcluster. Of two rows with
+// one key the higher version wins, so copies merge in any order and nothing needs a quorum.
 //
-// It imports media, mesh and pebblemonitor. Run owns one goroutine that collects and one that maintains
+// It imports index, media, mesh, pebblemonitor and rpc. Run owns one goroutine that collects and one that maintains
 // the database. The other methods of a History are safe for concurrent use.
 package modemhistory
 
@@ -15,15 +15,14 @@ import (
 	"io"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -66,6 +65,8 @@ type ModemReport struct {
 // Mesh is the part of a mesh.Mesh that the package uses.
 type Mesh interface {
 	Peers() []mesh.PeerState
+	IsReachable(node mesh.NodeID) bool
+	IsIsolated() bool
 	Mux() *http.ServeMux
 	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
 }
@@ -75,6 +76,9 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Mesh      Mesh
+	Index     *index.Service
+	// ListCameraNodes returns the nodes of the subclusters that have served a camera.
+	ListCameraNodes func(media.CameraID) []mesh.NodeID
 	// Now returns the cluster time.
 	Now func() media.Timestamp
 	// LatestReports yields the latest report of each camera that this node has served.
@@ -87,18 +91,14 @@ type History struct {
 	config    Config
 	database  *database
 	collector collector
-	// syncedOpenCount is the database's open count at which it last fetched the byte counts of all reachable peers.
-	syncedOpenCount atomic.Uint64
-	// syncedLinks holds the link over which each peer's byte counts were last fetched. Only maintenance uses it.
-	syncedLinks map[mesh.NodeID]mesh.Link
-	// unconfirmedRows are the usage rows of the last flush, if a peer missed it.
-	unconfirmedRows []row
+	usage     *usageStore
 }
 
 // Open opens the database and registers the routes for peers. Run closes it. A disk fault is not an
 // error, because the node must serve video without its history.
 func Open(config Config) *History {
-	h := &History{config: config, database: &database{config: config}, collector: newCollector(), syncedLinks: map[mesh.NodeID]mesh.Link{}}
+	h := &History{config: config, database: &database{config: config}, collector: newCollector()}
+	h.usage = newUsageStore(config, h.database)
 	h.database.ensureOpen()
 	config.Mesh.Mux().HandleFunc("POST "+rowsPath, h.handlePush)
 	config.Mesh.Mux().HandleFunc("GET "+rowsPath, h.handleRead)
@@ -111,10 +111,9 @@ func (h *History) Run(ctx context.Context) error {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() {
-		for dueAt := time.Now(); wait.Sleep(ctx, pollInterval) == nil; {
-			if time.Now().Before(dueAt) {
-				h.syncUsage(ctx)
-			} else if h.maintainRows(ctx) {
+		for dueAt := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+			// The monitor logs a failure of the database.
+			if h.usage.ensureLoaded() == nil && time.Now().After(dueAt) && h.maintainRows(ctx) == nil {
 				dueAt = time.Now().Add(maintenanceInterval)
 			}
 		}
@@ -133,24 +132,13 @@ func (h *History) Run(ctx context.Context) error {
 
 func (h *History) pollReports() {
 	h.collector.addReports(h.config.LatestReports)
-	if !mesh.IsIsolated(h.config.Mesh.Peers()) {
+	if !h.config.Mesh.IsIsolated() {
 		h.collector.addService(h.config.Now())
 	}
 }
 
-// maintainRows fetches the byte counts that this node has missed, and deletes what is old. It reports
-// whether the byte counts are complete.
-func (h *History) maintainRows(ctx context.Context) bool {
-	// A push can also fail on a link that stays connected.
-	if peers := h.listReachablePeers(); len(peers) > 0 {
-		delete(h.syncedLinks, peers[rand.IntN(len(peers))])
-	}
-	if !h.syncUsage(ctx) {
-		return false
-	}
+// maintainRows deletes what is old.
+func (h *History) maintainRows(ctx context.Context) error {
 	now := h.config.Now()
-	if err := errors.Join(h.database.deleteMinutesOutside(now.Add(-Window), now.Add(Window)), h.compactUsage(now)); err != nil {
-		h.config.Logger.Warn("cannot maintain the modem history", "error", err)
-	}
-	return true
+	return errors.Join(h.usage.settleOldRuns(ctx, now), h.database.deleteMinutesOutside(now.Add(-Window), now.Add(Window)))
 }

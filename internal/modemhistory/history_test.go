@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/index/indextest"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -24,11 +24,12 @@ type fixture struct {
 	t       testing.TB
 	cluster *meshtest.Cluster
 	nodes   []*History
+	stops   []func()
 	clock   atomic.Int64
 }
 
 func newFixture(t testing.TB, nodeCount int) *fixture {
-	f := &fixture{t: t, cluster: meshtest.New(t, nodeCount), nodes: make([]*History, nodeCount)}
+	f := &fixture{t: t, cluster: meshtest.New(t, nodeCount), nodes: make([]*History, nodeCount), stops: make([]func(), nodeCount)}
 	f.clock.Store(int64(media.NewTimestamp(time.Date(2027, time.January, 20, 0, 0, 0, 0, time.UTC))))
 	for index := range nodeCount {
 		f.openNode(index, vfs.NewMem(), "/history")
@@ -41,11 +42,26 @@ func (f *fixture) now() media.Timestamp { return media.Timestamp(f.clock.Load())
 func (f *fixture) advanceClock(step time.Duration) { f.clock.Store(int64(f.now().Add(step))) }
 
 func (f *fixture) openNode(index int, disk vfs.FS, directory string) {
+	if stop := f.stops[index]; stop != nil {
+		stop()
+		f.nodes[index].database.close()
+		f.cluster.Restart(index)
+	}
+	transport := &indextest.CutMesh{Mesh: f.cluster.Meshes[index]}
+	service := indextest.NewService(f.t, transport)
 	f.nodes[index] = Open(Config{
-		Directory: directory, FS: disk, Mesh: f.cluster.Meshes[index], Now: f.now,
+		Directory: directory, FS: disk, Mesh: transport, Index: service, Now: f.now,
+		ListCameraNodes: func(media.CameraID) (nodes []mesh.NodeID) {
+			for node := range f.nodes {
+				nodes = append(nodes, mesh.NodeID(node+1))
+			}
+			return nodes
+		},
 		LatestReports: slices.Values([]Report{}), Logger: slog.New(slog.DiscardHandler),
 	})
 	f.t.Cleanup(f.nodes[index].database.close)
+	require.NoError(f.t, f.nodes[index].usage.ensureLoaded())
+	f.stops[index] = indextest.RunService(f.t, service)
 }
 
 func (f *fixture) sendReport(ownerIndex int, run uint64, modems ...ModemReport) {
@@ -57,14 +73,6 @@ func (f *fixture) readCamera(index int) CameraHistory {
 	history, err := f.nodes[index].ReadCamera(f.t.Context(), 7)
 	require.NoError(f.t, err)
 	return history
-}
-
-func (f *fixture) countRows(index int) (count int) {
-	require.NoError(f.t, f.nodes[index].database.scanRows([][]byte{{keyMinute}, {keyUsage}}, func(row) error {
-		count++
-		return nil
-	}))
-	return count
 }
 
 func TestMinuteCombinesItsOwnersAndSurvivesTheLossOfOne(t *testing.T) {
@@ -101,7 +109,6 @@ func TestUpShareCountsTheTimeWithoutContact(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)
-			f.ignoreLateHeartbeats()
 			for second := range 210 {
 				if test.isReported(second) {
 					report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
@@ -135,7 +142,6 @@ func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)
-			f.ignoreLateHeartbeats()
 			for second := range 210 {
 				report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
 				isOwner := []bool{second >= test.takeoverSecond, second < crashSecond}
@@ -163,122 +169,10 @@ func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
 	}
 }
 
-// switchedMesh can report every peer as unreachable, and counts the changes as disconnects.
-type switchedMesh struct {
-	Mesh
-	changeCount atomic.Uint64
-}
-
-func (m *switchedMesh) Peers() []mesh.PeerState {
-	peers := slices.Clone(m.Mesh.Peers())
-	for index := range peers {
-		peers[index].Disconnects = m.changeCount.Load()
-		peers[index].Reachable = peers[index].Disconnects%2 == 0
-	}
-	return peers
-}
-
-// ignoreLateHeartbeats keeps every peer reachable on a busy machine.
-func (f *fixture) ignoreLateHeartbeats() {
-	for index := range f.nodes {
-		f.switchMesh(index)
-	}
-}
-
-// switchMesh gives the node at index a switchedMesh.
-func (f *fixture) switchMesh(index int) *switchedMesh {
-	switched := &switchedMesh{Mesh: f.cluster.Meshes[index]}
-	f.nodes[index].config.Mesh = switched
-	return switched
-}
-
-func (f *fixture) sendBytes(ownerIndex int, sentBytes uint64) {
-	f.advanceClock(time.Second)
-	f.sendReport(ownerIndex, 1, ModemReport{Name: "wwan0", Bytes: ByteCounts{Sent: sentBytes}})
-}
-
-func (f *fixture) waitForBytes(index int, expected uint64) {
-	require.Eventually(f.t, func() bool {
-		usage, _ := f.nodes[index].ListUsage(NewMonth(f.now().Time()))
-		return usage[7]["wwan0"].Sent == expected
-	}, 30*time.Second, 10*time.Millisecond)
-}
-
-func TestRunningNodeFetchesTheBytesThatItMissed(t *testing.T) {
-	for name, endFault := range map[string]func(*History, *switchedMesh){
-		"new link":          func(_ *History, m *switchedMesh) { m.changeCount.Add(2) },
-		"reopened database": func(h *History, _ *switchedMesh) { h.database.openCount.Add(1) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 2)
-			ownerMesh, readerMesh := f.switchMesh(0), f.switchMesh(1)
-			var group errgroup.Group
-			group.Go(func() error { return f.nodes[1].Run(t.Context()) })
-			t.Cleanup(func() { require.NoError(t, group.Wait()) })
-			f.sendBytes(0, 100)
-			f.waitForBytes(1, 100)
-			ownerMesh.changeCount.Add(1)
-			f.sendBytes(0, 200)
-			endFault(f.nodes[1], readerMesh)
-			f.waitForBytes(1, 200)
-		})
-	}
-}
-
-func TestBytesThatABrieflyUnreachablePeerMissedArePushedAgain(t *testing.T) {
-	f := newFixture(t, 2)
-	ownerMesh := f.switchMesh(0)
-	require.True(t, f.nodes[1].maintainRows(t.Context()))
-	ownerMesh.changeCount.Add(1)
-	f.sendBytes(0, 100)
-	ownerMesh.changeCount.Add(1)
-	f.nodes[0].flushRows(t.Context())
-	f.waitForBytes(1, 100)
-}
-
-func TestMonthlyBytesAreExactAcrossFailoversRestartsAndReplacedDisks(t *testing.T) {
-	f, random := newFixture(t, 3), rand.New(rand.NewPCG(1, 2))
-	expected := Usage{}
-	run, counts := random.Uint64(), ByteCounts{}
-	for step := range 600 {
-		f.advanceClock(time.Duration(1+random.IntN(8*3600)) * time.Second)
-		if random.IntN(4) == 0 {
-			run, counts = random.Uint64(), ByteCounts{}
-		}
-		added := ByteCounts{Sent: random.Uint64N(1e9), Received: random.Uint64N(1e6)}
-		counts = ByteCounts{Sent: counts.Sent + added.Sent, Received: counts.Received + added.Received}
-		expected.addCounts(NewMonth(f.now().Time()), "wwan0", added)
-		f.sendReport(random.IntN(3), run, ModemReport{Name: "wwan0", Bytes: counts})
-		if step%5 == 0 {
-			require.True(t, f.nodes[random.IntN(3)].maintainRows(t.Context()))
-		}
-		if index := step / 200; step%200 == 150 {
-			f.cluster.Restart(index)
-			f.openNode(index, vfs.NewMem(), "/history")
-			_, err := f.nodes[index].ListUsage(NewMonth(f.now().Time()))
-			require.ErrorContains(t, err, "still fetching")
-			require.True(t, f.nodes[index].maintainRows(t.Context()))
-		}
-	}
-
-	require.Len(t, expected, 4)
-	for index, node := range f.nodes {
-		require.Equal(t, expected, f.readCamera(index).Usage)
-		require.True(t, node.maintainRows(t.Context()))
-		for month, modems := range expected {
-			byCamera, err := node.ListUsage(month)
-			require.NoError(t, err)
-			require.Equal(t, modems, byCamera[7])
-		}
-		require.Less(t, f.countRows(index), 20)
-	}
-}
-
 // BenchmarkDay stores a day of 10,000 cameras with three modems each on one node's disk, and reads them.
 func BenchmarkDay(b *testing.B) {
 	const cameraCount = 10_000
 	f, random := newFixture(b, 1), rand.New(rand.NewPCG(1, 2))
-	f.cluster.Restart(0)
 	f.openNode(0, vfs.Default, b.TempDir())
 	node, start := f.nodes[0], time.Now()
 	for minute := range uint64(Window / time.Minute) {
@@ -309,8 +203,7 @@ func BenchmarkDay(b *testing.B) {
 	})
 	b.Run("usage", func(b *testing.B) {
 		for b.Loop() {
-			_, err := node.ListUsage(NewMonth(f.now().Time()))
-			require.NoError(b, err)
+			listMonth(b, node, NewMonth(f.now().Time()), cameraCount)
 		}
 	})
 }

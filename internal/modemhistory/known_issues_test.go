@@ -13,7 +13,6 @@ import (
 
 func TestKnownIssueReplacementOfTwoNodesInTurnIsNoDowntimeOfAModem(t *testing.T) {
 	f := newFixture(t, 3)
-	f.ignoreLateHeartbeats()
 	for second := range 190 {
 		// Node 0 owns the first minute. Node 1 owns the others, and node 2 has their copies.
 		report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
@@ -36,7 +35,7 @@ func TestKnownIssueReplacementOfTwoNodesInTurnIsNoDowntimeOfAModem(t *testing.T)
 		replaced.database.config.FS, replaced.database.monitor = vfs.NewMem(), nil
 		replaced.database.ensureOpen()
 		for _, node := range f.nodes {
-			require.True(t, node.maintainRows(t.Context()))
+			require.NoError(t, node.maintainRows(t.Context()))
 		}
 	}
 	requireNoDowntime("after both replacements")

@@ -7,7 +7,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// Each process records the seconds in which it was collecting reports and reached a peer. A camera's silence outside
+// Each process records the seconds in which it was collecting reports and reached another node. A camera's silence outside
 // them is not the downtime of its modems.
 const (
 	// serviceCamera is the ID, which no camera has, under which those seconds are stored as minutes.
@@ -18,7 +18,7 @@ const (
 	maxUnflushedSeconds = uint32((pollsPerFlush*pollInterval + contactTimeout) / time.Second)
 )
 
-func (r row) isService() bool { return r.Key[0] == keyMinute && r.getCamera() == serviceCamera }
+func (r row) isService() bool { return r.getCamera() == serviceCamera }
 
 // addService records the second of now, and those since the previous call if that was recent.
 func (c *collector) addService(now media.Timestamp) {
@@ -80,7 +80,7 @@ func findUnknownSeconds(rows []row, now media.Timestamp) secondSet {
 		}
 	}
 	for _, r := range rows {
-		if r.Key[0] != keyMinute || r.isService() {
+		if r.isService() {
 			continue
 		}
 		owner, start := servedByProcess[r.getProcess()], r.getMinute()*secondsPerMinute

@@ -1,22 +1,18 @@
 package modemhistory
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
-	// A run that another has followed is added to the settled totals after settleDelay, by when every node
+	// A run that another has followed is added to the settled totals after settleDelay, by when every index node
 	// has its last reading, or when the camera has more than maxUnsettledRuns.
 	settleDelay      = 24 * time.Hour
 	maxUnsettledRuns = 64
@@ -37,7 +33,7 @@ func (m Month) String() string {
 	return fmt.Sprintf("%04d-%02d", uint32(m/monthsPerYear), uint32(m%monthsPerYear+1))
 }
 
-func (m Month) isExpired(now media.Timestamp) bool { return m+MonthCount <= NewMonth(now.Time()) }
+func findFirstKeptMonth(now media.Timestamp) Month { return NewMonth(now.Time()) + 1 - MonthCount }
 
 // ByteCounts counts the traffic of one modem.
 type ByteCounts struct {
@@ -48,170 +44,171 @@ type ByteCounts struct {
 // Usage holds one camera's traffic by month and modem name.
 type Usage map[Month]map[string]ByteCounts
 
-func (u Usage) addCounts(month Month, name string, added ByteCounts) {
-	if u[month] == nil {
-		u[month] = map[string]ByteCounts{}
-	}
-	if _, isKnown := u[month][name]; !isKnown && len(u[month]) >= maxModemCount {
-		name = otherModems
-	}
-	counts := u[month][name]
-	u[month][name] = ByteCounts{Sent: counts.Sent + added.Sent, Received: counts.Received + added.Received}
+// ModemCounts is the traffic of one modem in one month.
+type ModemCounts struct {
+	_          struct{} `cbor:",toarray"`
+	Month      Month
+	Name       string
+	ByteCounts ByteCounts
 }
 
-// reading is the last value of a run's counters in one month. Storing the counters, and not their
-// increments, makes a change of owner neither lose nor repeat a byte.
-type reading struct {
+// countList has one element for each month and modem name.
+type countList []ModemCounts
+
+func (l countList) find(month Month, name string) int {
+	return slices.IndexFunc(l, func(counts ModemCounts) bool { return counts.Month == month && counts.Name == name })
+}
+
+func (l *countList) addCounts(added ModemCounts) {
+	position := l.find(added.Month, added.Name)
+	if position < 0 && len(*l) >= maxModemCount {
+		nameCount := 0
+		for _, counts := range *l {
+			if counts.Month == added.Month {
+				nameCount++
+			}
+		}
+		if nameCount >= maxModemCount {
+			added.Name, position = otherModems, l.find(added.Month, otherModems)
+		}
+	}
+	if position < 0 {
+		*l = append(*l, added)
+		return
+	}
+	(*l)[position].ByteCounts.Sent += added.ByteCounts.Sent
+	(*l)[position].ByteCounts.Received += added.ByteCounts.Received
+}
+
+func (l countList) groupByMonth() Usage {
+	usage := Usage{}
+	for _, counts := range l {
+		if usage[counts.Month] == nil {
+			usage[counts.Month] = map[string]ByteCounts{}
+		}
+		usage[counts.Month][counts.Name] = counts.ByteCounts
+	}
+	return usage
+}
+
+// usageKey names a reading, which is the last value of a run's counters in one month. Storing the counters, and not their
+// increments, makes a change of owner neither lose nor repeat a byte. With Run 0 it names the camera's settled usage.
+type usageKey struct {
 	_      struct{} `cbor:",toarray"`
+	Camera media.CameraID
 	Run    uint64
+	Month  Month
+}
+
+type usageValue struct {
+	_ struct{} `cbor:",toarray"`
+	// ByteCount is the version. In settled usage it includes the expired months, so that it only rises.
+	ByteCount uint64
+	// Time is that of a reading. Settled usage is the sum of all runs that ended before its Time.
 	Time   media.Timestamp
-	Counts map[string]ByteCounts
+	Counts countList
 }
 
-func (r reading) encodeKey(camera media.CameraID) []byte {
-	return appendIntegers(binary.BigEndian.AppendUint64(encodeUsagePrefix(camera), r.Run), uint32(NewMonth(r.Time.Time())))
-}
+type usageEntry = index.Entry[usageKey, usageValue]
 
-func newReadingRow(report Report) row {
-	latest := reading{Run: report.Run, Time: report.Time, Counts: map[string]ByteCounts{}}
-	var byteCount uint64
+func newReading(report Report) usageEntry {
+	month := NewMonth(report.Time.Time())
+	entry := usageEntry{Key: usageKey{Camera: report.Camera, Run: report.Run, Month: month}, Value: usageValue{Time: report.Time}}
 	for _, modem := range report.Modems {
-		latest.Counts[modem.Name] = modem.Bytes
-		byteCount += modem.Bytes.Sent + modem.Bytes.Received
+		entry.Value.Counts = append(entry.Value.Counts, ModemCounts{Month: month, Name: modem.Name, ByteCounts: modem.Bytes})
+		entry.Value.ByteCount += modem.Bytes.Sent + modem.Bytes.Received
 	}
-	return newRow(latest.encodeKey(report.Camera), byteCount, latest)
+	return entry
+}
+
+func compareUsageKeys(entry usageEntry, key usageKey) int {
+	return cmp.Or(cmp.Compare(entry.Key.Run, key.Run), cmp.Compare(entry.Key.Month, key.Month))
 }
 
 // run holds the readings of one run, by month.
-type run []reading
+type run []usageEntry
 
-func (r run) endTime() media.Timestamp { return r[len(r)-1].Time }
+func (r run) getEndTime() media.Timestamp { return r[len(r)-1].Value.Time }
 
-// settledUsage is the sum of all runs that ended before Horizon.
-type settledUsage struct {
-	_       struct{} `cbor:",toarray"`
-	Horizon media.Timestamp
-	// ByteCount includes the expired months, so that it only rises.
-	ByteCount uint64
-	Usage     Usage
-}
-
-func (s *settledUsage) addRun(readings run) {
-	previous := map[string]ByteCounts{}
-	for _, current := range readings {
-		for name, counts := range current.Counts {
-			added := ByteCounts{
-				Sent:     counts.Sent - min(counts.Sent, previous[name].Sent),
-				Received: counts.Received - min(counts.Received, previous[name].Received),
+// visitIncrements passes what each reading adds to the earlier ones.
+func (r run) visitIncrements(visit func(ModemCounts)) {
+	for position, reading := range r {
+		for _, counts := range reading.Value.Counts {
+			for _, earlier := range slices.Backward(r[:position]) {
+				if found := earlier.Value.Counts.find(earlier.Key.Month, counts.Name); found >= 0 {
+					previous := earlier.Value.Counts[found].ByteCounts
+					counts.ByteCounts.Sent -= min(counts.ByteCounts.Sent, previous.Sent)
+					counts.ByteCounts.Received -= min(counts.ByteCounts.Received, previous.Received)
+					break
+				}
 			}
-			s.Usage.addCounts(NewMonth(current.Time.Time()), name, added)
-			s.ByteCount += added.Sent + added.Received
-			previous[name] = counts
+			visit(counts)
 		}
 	}
 }
 
-// cameraUsage is the decoded usage rows of one camera.
-type cameraUsage struct {
-	settled settledUsage
-	// runs is ordered by end time. It may start with runs that settled includes.
-	runs []run
+// cameraUsage has the entries of one camera, in the order of compareUsageKeys. It is replaced, never modified.
+type cameraUsage []usageEntry
+
+// split appends the runs to buffer, by end time. They may start with runs that settled includes.
+func (u cameraUsage) split(buffer []run) (settled usageValue, runs []run) {
+	if len(u) > 0 && u[0].Key.Run == 0 {
+		settled, u = u[0].Value, u[1:]
+	}
+	for runs = buffer; len(u) > 0; {
+		length := 1
+		for length < len(u) && u[length].Key.Run == u[0].Key.Run {
+			length++
+		}
+		runs, u = append(runs, run(u[:length])), u[length:]
+	}
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.getEndTime(), b.getEndTime()) })
+	return settled, runs
 }
 
-// decodeUsage reads rows that are in key order.
-func decodeUsage(rows []row) (cameraUsage, error) {
-	usage := cameraUsage{settled: settledUsage{Usage: Usage{}}}
-	for _, r := range rows {
-		if len(r.Key) == usagePrefixSize {
-			if err := cbor.Unmarshal(r.Body, &usage.settled); err != nil {
-				return usage, err
-			}
+// sumRuns returns settled with runs added, and with only the months from firstMonth to lastMonth, which it appends to buffer.
+func sumRuns(buffer countList, settled usageValue, runs []run, firstMonth, lastMonth Month) usageValue {
+	sum := usageValue{ByteCount: settled.ByteCount, Time: settled.Time, Counts: buffer}
+	for _, counts := range settled.Counts {
+		if counts.Month >= firstMonth && counts.Month <= lastMonth {
+			sum.Counts = append(sum.Counts, counts)
+		}
+	}
+	for _, readings := range runs {
+		if readings.getEndTime() < settled.Time {
 			continue
 		}
-		var current reading
-		if err := cbor.Unmarshal(r.Body, &current); err != nil {
-			return usage, err
-		}
-		if last := len(usage.runs) - 1; last >= 0 && usage.runs[last][0].Run == current.Run {
-			usage.runs[last] = append(usage.runs[last], current)
-		} else {
-			usage.runs = append(usage.runs, run{current})
-		}
-	}
-	slices.SortFunc(usage.runs, func(a, b run) int { return cmp.Compare(a.endTime(), b.endTime()) })
-	return usage, nil
-}
-
-// settleRuns adds the first count runs to the settled usage, and returns that without its expired months.
-func (u *cameraUsage) settleRuns(count int, now media.Timestamp) Usage {
-	for _, readings := range u.runs[:count] {
-		if readings.endTime() >= u.settled.Horizon {
-			u.settled.addRun(readings)
-		}
-	}
-	maps.DeleteFunc(u.settled.Usage, func(month Month, _ map[string]ByteCounts) bool { return month.isExpired(now) })
-	return u.settled.Usage
-}
-
-// scanUsage calls visit for each camera in this node's copy.
-func (h *History) scanUsage(visit func(media.CameraID, cameraUsage) error) error {
-	var rows []row
-	finishCamera := func() error {
-		usage, err := decodeUsage(rows)
-		if err == nil && len(rows) > 0 {
-			err = visit(media.CameraID(binary.BigEndian.Uint32(rows[0].Key[1:])), usage)
-		}
-		rows = rows[:0]
-		return err
-	}
-	err := h.database.scanRows([][]byte{{keyUsage}}, func(r row) (err error) {
-		if len(rows) > 0 && !bytes.HasPrefix(r.Key, rows[0].Key[:usagePrefixSize]) {
-			err = finishCamera()
-		}
-		rows = append(rows, r)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return finishCamera()
-}
-
-// compactUsage replaces the readings of old runs by their sum.
-func (h *History) compactUsage(now media.Timestamp) error {
-	return h.scanUsage(func(camera media.CameraID, usage cameraUsage) error {
-		var deletedKeys [][]byte
-		count := 0
-		for ; count < len(usage.runs)-1; count++ {
-			if len(usage.runs)-count <= maxUnsettledRuns && now.Sub(usage.runs[count].endTime()) < settleDelay {
-				break
+		readings.visitIncrements(func(added ModemCounts) {
+			if sum.ByteCount += added.ByteCounts.Sent + added.ByteCounts.Received; added.Month >= firstMonth && added.Month <= lastMonth {
+				sum.Counts.addCounts(added)
 			}
-			for _, settled := range usage.runs[count] {
-				deletedKeys = append(deletedKeys, settled.encodeKey(camera))
-			}
-		}
-		if count == 0 {
-			return nil
-		}
-		// Months expire by the settled run's own time, so that a wrong clock of this node deletes none.
-		usage.settleRuns(count, min(now, usage.runs[count-1].endTime()))
-		// The next run's time also covers a later reading of a settled run that only a peer has.
-		usage.settled.Horizon = max(usage.settled.Horizon, usage.runs[count].endTime())
-		return h.database.mergeRows([]row{newRow(encodeUsagePrefix(camera), usage.settled.ByteCount, usage.settled)}, deletedKeys...)
-	})
+		})
+	}
+	return sum
 }
 
-// ListUsage returns every camera's traffic in month, by modem name, from this node's copy. It fails
-// while that copy has yet to be compared with that of a reachable peer.
-func (h *History) ListUsage(month Month) (byCamera map[media.CameraID]map[string]ByteCounts, err error) {
-	byCamera = map[media.CameraID]map[string]ByteCounts{}
-	if !h.isSynced() && len(h.listReachablePeers()) > 0 {
-		return nil, errors.New("list the modems' usage: this node is still fetching it from the other nodes")
+// sumMonths appends the camera's traffic from firstMonth to lastMonth to buffer.
+func (u cameraUsage) sumMonths(buffer countList, firstMonth, lastMonth Month) countList {
+	settled, runs := u.split(make([]run, 0, 4))
+	return sumRuns(buffer, settled, runs, firstMonth, lastMonth).Counts
+}
+
+// settleOldRuns returns the settled usage with the old runs added, and the keys of their readings, which it replaces.
+func (u cameraUsage) settleOldRuns(now media.Timestamp) (sum usageValue, replaced []usageKey) {
+	settled, runs := u.split(nil)
+	count := 0
+	for ; count < len(runs)-1 && (len(runs)-count > maxUnsettledRuns || now.Sub(runs[count].getEndTime()) >= settleDelay); count++ {
+		for _, reading := range runs[count] {
+			replaced = append(replaced, reading.Key)
+		}
 	}
-	now := h.config.Now()
-	err = h.scanUsage(func(camera media.CameraID, usage cameraUsage) error {
-		byCamera[camera] = usage.settleRuns(len(usage.runs), now)[month]
-		return nil
-	})
-	return byCamera, err
+	if count == 0 {
+		return settled, nil
+	}
+	// Months expire by the settled run's own time, so that a wrong clock of this node deletes none.
+	sum = sumRuns(nil, settled, runs[:count], findFirstKeptMonth(min(now, runs[count-1].getEndTime())), math.MaxUint32)
+	// The next run's time also covers a later reading of a settled run that only another node has.
+	sum.Time = max(sum.Time, runs[count].getEndTime())
+	sum.Counts = slices.Clone(sum.Counts) // The table keeps it, and append leaves spare capacity.
+	return sum, replaced
 }

@@ -2,21 +2,26 @@ package node
 
 import (
 	"path/filepath"
+	"slices"
 
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 )
 
 func (n *node) buildModemHistory() *modemhistory.History {
 	history := modemhistory.Open(modemhistory.Config{
-		Directory:     filepath.Join(n.settings.StateDirectory, "modem-history"),
-		FS:            diskcall.DefaultFS,
-		Mesh:          n.mesh,
-		Now:           n.readClusterTime,
-		LatestReports: n.yieldModemReports,
-		Logger:        n.logger,
+		Directory:       filepath.Join(n.settings.StateDirectory, "modem-history"),
+		FS:              diskcall.DefaultFS,
+		Mesh:            n.mesh,
+		Index:           n.index,
+		ListCameraNodes: n.listCameraNodes,
+		Now:             n.readClusterTime,
+		LatestReports:   n.yieldModemReports,
+		Logger:          n.logger,
 	})
 	n.addComponent("modem history", history.Run)
 	return history
@@ -30,8 +35,23 @@ func (n *node) yieldModemReports(yield func(modemhistory.Report) bool) {
 	}
 }
 
+// listCameraNodes includes the voters only that are in a subcluster, since they keep copies of its minutes.
+func (n *node) listCameraNodes(camera media.CameraID) (nodes []mesh.NodeID) {
+	record, hasRecord := n.ownership.Lookup(camera)
+	for _, node := range n.cluster.Nodes().List() {
+		if hasRecord && (record.HasUnknownFootage || slices.Contains(record.ListFootageSubclusters(), node.Subcluster)) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
 func newModemReport(status ingest.CameraStatus) modemhistory.Report {
 	report := modemhistory.Report{Camera: status.Camera, Time: status.AgentReportedAt}
+	// An idle agent sends a status when its state changes, so each of its heartbeats confirms the last one.
+	if upload := status.Agent.Upload; upload != nil && upload.IsIdle {
+		report.Time = max(report.Time, status.LastContact)
+	}
 	for _, modem := range status.Agent.Modems {
 		report.Modems = append(report.Modems, modemhistory.ModemReport{
 			Name:         modem.Name,
