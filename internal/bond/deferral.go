@@ -24,8 +24,8 @@ type UploadRules struct {
 	// ExhaustedPaths are past their monthly budget. They carry watched live data that the others cannot, and the rules of
 	// IsOnDemand apply while no other path works.
 	ExhaustedPaths codec.PathMask
-	// IsBacklogDue lets all backfill use metered modems, and IsLiveDue also unwatched live frames.
-	IsBacklogDue, IsLiveDue bool
+	// IsSuspended says that the spool may lose frames, so that none is deferred or waits behind requested ones.
+	IsSuspended bool
 }
 
 // deferralState is what a Sender derives from its UploadRules, its demand and its queues.
@@ -73,19 +73,17 @@ func (s *Sender) WakeForAlert(now media.Instant) {
 	s.updateHolds(now)
 }
 
-// GetDeferralReason returns why unwatched frames stay off the metered modems, or would without IsBacklogDue and IsLiveDue.
+// GetDeferralReason returns why unwatched frames stay off the metered modems, or would without UploadRules.IsSuspended.
 func (s *Sender) GetDeferralReason() wire.DeferralReason { return s.deferral.reason }
 
 // IsIdle reports whether the sender defers all of its frames. It then sends little but its messages, and needs one every wire.HeartbeatInterval.
 func (s *Sender) IsIdle() bool { return s.deferral.isIdle }
 
 // defersLive reports whether the rules keep new frames from being sent live.
-func (d *deferralState) defersLive() bool { return d.reason != 0 && !d.isAwake && !d.rules.IsLiveDue }
+func (d *deferralState) defersLive() bool { return d.defersBackfill() && !d.isAwake }
 
 // defersBackfill reports whether the rules keep ordinary backfill off the metered modems.
-func (d *deferralState) defersBackfill() bool {
-	return d.reason != 0 && !d.rules.IsBacklogDue && !d.rules.IsLiveDue
-}
+func (d *deferralState) defersBackfill() bool { return d.reason != 0 && !d.rules.IsSuspended }
 
 // updateDeferral derives s.deferral and the active paths.
 func (s *Sender) updateDeferral(now media.Instant) {
@@ -100,9 +98,9 @@ func (s *Sender) updateDeferral(now media.Instant) {
 	}
 	d.isAwake = s.feedback.Demand.Has(media.DemandWatched) || now < d.wakeUntil
 	d.hasRequestedBacklog = q.hasRequestedBacklog()
-	d.holdsLive = d.defersLive() || d.hasRequestedBacklog && !d.isAwake
+	d.holdsLive = d.defersLive() || d.hasRequestedBacklog && !d.isAwake && !d.rules.IsSuspended
 
-	needsMeteredPaths := !d.defersLive() || d.rules.IsBacklogDue || q.hasUndeferredFrames()
+	needsMeteredPaths := !d.defersLive() || q.hasUndeferredFrames()
 	usesUnmeteredPaths := !needsMeteredPaths && s.hasUsablePath(costUnmetered) && (len(q.unacknowledged) > 0 || s.estimateCaptureRate(now) > 0)
 	d.isIdle = !needsMeteredPaths && !usesUnmeteredPaths
 	switch {

@@ -76,6 +76,14 @@ func (s *Sender) activatePrimaryPath() {
 	}
 }
 
+// GetPrimaryPath returns the path that carries the messages of an idle sender, and whether there is one that works.
+func (s *Sender) GetPrimaryPath() (id wire.PathID, isUsable bool) {
+	if s.primary == nil {
+		return 0, false
+	}
+	return s.primary.id, !s.primary.isStalled
+}
+
 // activatePaths makes the paths above costLimit dormant. If sole is not nil, it is the only active path of that cost.
 func (s *Sender) activatePaths(costLimit pathCost, sole *path) {
 	hasChanged := false

@@ -12,6 +12,8 @@ const maxLoggedPackets = 2 * maxPacketsInFlight
 type ModemConfig struct {
 	// IsUnmetered says that the interface's bytes cost nothing.
 	IsUnmetered bool
+	// MonthlyBudgetBytes, unless it is zero, replaces the budget of the upload policy.
+	MonthlyBudgetBytes int64
 }
 
 // Modem is the one view of a network interface that the Senders of a vehicle share: the packets that
@@ -20,6 +22,8 @@ type ModemConfig struct {
 //
 // Each Sender times the shared packets with its own acks, so a slow node misleads only its own cameras.
 type Modem struct {
+	// Usage is counted by the callers of the Senders.
+	Usage   MonthlyUsage
 	config  ModemConfig
 	paths   []*path
 	log     estimate.PacketLog
@@ -30,6 +34,9 @@ type Modem struct {
 
 // IsUnmetered reports whether the bytes of m cost nothing.
 func (m *Modem) IsUnmetered() bool { return m.config.IsUnmetered }
+
+// GetMonthlyBudgetBytes returns ModemConfig.MonthlyBudgetBytes.
+func (m *Modem) GetMonthlyBudgetBytes() int64 { return m.config.MonthlyBudgetBytes }
 
 // NewModem returns a Modem that no Sender uses yet.
 func NewModem(config ModemConfig) *Modem { return &Modem{config: config} }

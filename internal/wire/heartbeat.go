@@ -23,7 +23,7 @@ const (
 //	0     1                       9
 //	| tag | time, big-endian (64) | position |
 type Heartbeat struct {
-	// Fix is the newest GPS fix, unless an acknowledged message has had it.
+	// Fix is the newest GPS fix.
 	Fix Fix
 }
 

@@ -63,7 +63,7 @@ type OverrideReason uint8
 const (
 	// OverrideAge uploads the footage that is older than UploadPolicy.UploadWithin.
 	OverrideAge OverrideReason = iota + 1
-	// OverrideSpoolHalfFull uploads the oldest footage until the spool is less than half full.
+	// OverrideSpoolHalfFull uploads everything, until the spool is well below half full.
 	OverrideSpoolHalfFull
 	// OverrideDiskFailing uploads everything, and new footage live.
 	OverrideDiskFailing

@@ -81,6 +81,11 @@ func (c *clock) stampFrame(captured media.Instant, frame *media.Frame) {
 	frame.TimeUncertainty = c.getUncertainty(captured) + c.measuredOrigin.Sub(c.appliedOrigin).Abs()
 }
 
+// getClusterTime requires a measurement.
+func (c *clock) getClusterTime(instant media.Instant) media.Timestamp {
+	return c.measuredOrigin.Add(time.Duration(instant))
+}
+
 // getUncertainty returns the bound on the error of measuredOrigin at instant.
 func (c *clock) getUncertainty(instant media.Instant) time.Duration {
 	return c.measuredUncertainty + instant.Sub(c.measuredAt).Abs()/driftDivisor

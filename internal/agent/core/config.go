@@ -35,6 +35,8 @@ type Config struct {
 	MinBitrate, MaxBitrate int
 	// SourceDelay bounds how much Sample.Captured is later than the true capture.
 	SourceDelay media.SourceDelay
+	// IsUploadOnly makes the run upload its whole backlog under any upload policy.
+	IsUploadOnly bool
 	// WallClock is the camera's own, possibly wrong, UTC time at the instant passed to New. It dates
 	// only the frames of a run that never reaches the cluster.
 	WallClock media.Timestamp

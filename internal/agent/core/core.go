@@ -44,6 +44,10 @@ type Core struct {
 	// answeredStatusAt is when the latest status that the owner answered was sent.
 	answeredStatusAt media.Instant
 	report           report
+	heartbeat        heartbeatState
+	upload           uploadState
+	requests         requestList
+	budget           budgetState
 
 	// sent holds the sequences that this run has sent. firstUnsent is the index after the newest
 	// frame of this run among them, in each series.
@@ -91,6 +95,9 @@ func New(now media.Instant, config Config) (*Core, error) {
 	})
 	c.addPaths(now, int(drawn.AddressIndex))
 	c.handshake = handshake{sessionID: drawn.Session, startAt: now}
+	c.upload.diskTrustedAt = now
+	c.restoreModemUsage()
+	c.reviewUploads(now)
 	return c, nil
 }
 
@@ -115,7 +122,12 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	}
 	c.clock.stampFrame(sample.Captured, &frame)
 	frame.TimeUncertainty += sample.Uncertainty + sample.ExtraAge
-	c.report.observeSample(sample)
+	switch c.report.observeSample(sample); sample.Track {
+	case media.TrackPosition:
+		c.alignHeartbeat(now)
+	case media.TrackEvent:
+		c.observeEvent(now, &frame)
+	}
 	index, err := c.submitFrame(frame, sample.Captured.Add(-sample.ExtraAge))
 	if err == nil {
 		err = c.reportPause(frame, sample.FollowsLoss, sample.MayFollowLoss)
@@ -159,6 +171,7 @@ func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, 
 	case wire.TypeWelcome:
 		c.handleWelcome(now, path, port, header.Session, datagram)
 	case wire.TypeReset:
+		c.acceptWake(path, port, header)
 		c.handleReset(now, path, port, datagram)
 	case wire.TypeRouteReply:
 		c.handleRouteReply(now, path, header)
@@ -200,6 +213,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	_ = c.submitDeferredEvents() // The next pause returns the error from Capture.
 	c.notifyDurabilityWaiters()
 	c.advanceHandshake(now)
+	c.advanceUploads(now)
 	c.checkRebindTimers(now)
 	if index, ok := c.takeHelloPath(); ok {
 		return c.routeDatagram(now, index, c.handshake.selectHello(c.paths[index].token).AppendHello(buffer[:0], wire.PathID(index))), true
@@ -207,13 +221,16 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if c.session == nil {
 		return Datagram{}, false
 	}
-	if now >= c.nextStatusAt {
+	if c.isStatusDue(now) {
 		c.sendStatus(now)
 	}
 	if c.sender.TakeDurableTimeout() {
 		c.probeOtherNodes(now)
 	}
 	packet, ok := c.sender.NextPacket(now, c.plaintext[:])
+	if !ok && c.sender.IsIdle() { // Its heartbeats are not worth a search for the owner.
+		return c.buildReplicaKeepalive(now, buffer)
+	}
 	if !ok {
 		return c.buildOwnerQuery(now, buffer)
 	}
@@ -277,6 +294,7 @@ func (c *Core) Close() error { return CloseAll(c) }
 func CloseAll(cores ...*Core) (err error) {
 	for _, c := range cores {
 		c.clock.saveOffset(c.now)
+		c.flushModemUsage()
 		err = errors.Join(err, c.spool.Close())
 	}
 	for _, c := range cores {

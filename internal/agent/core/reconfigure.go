@@ -46,8 +46,10 @@ func (c *Core) Reconfigure(now media.Instant, config Config) error {
 		// The former key may be revoked, and only backfill leaves out withheld frames.
 		c.sender.DiscardLiveFrames()
 	}
+	c.flushModemUsage()
 	if c.config.PathNames != nil && !slices.Equal(config.PathNames, c.config.PathNames) { // The cluster pairs the counters with the names by index.
 		c.report.usage, c.report.usageResetCount = [wire.MaxPaths]wire.ModemUsage{}, c.report.usageResetCount+1
+		c.budget = budgetState{}
 	}
 	config.Random = c.config.Random
 	c.now, c.key, c.config = now, key, config
@@ -63,13 +65,17 @@ func (c *Core) Reconfigure(now media.Instant, config Config) error {
 		c.removePaths()
 		c.addPaths(now, c.paths[0].firstAddressIndex)
 	}
+	c.restoreModemUsage()
+	c.reviewUploads(now)
 	return nil
 }
 
 // Detach releases the budget and the modems that c shares with other Cores. After it only CompleteDiskJob and
 // Close may be called, and need not be on the goroutine of those Cores.
 func (c *Core) Detach() {
+	c.flushModemUsage()
 	c.removePaths()
+	c.budget.isDetached = true
 	c.spool.LeaveBudget()
 }
 

@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -94,7 +93,7 @@ func (c *Core) buildFix() *wire.Fix {
 	if position.Payload == nil || !c.clock.isMeasured {
 		return nil
 	}
-	return &wire.Fix{Time: c.clock.measuredOrigin.Add(time.Duration(position.Captured)), Position: position.Payload}
+	return &wire.Fix{Time: c.clock.getClusterTime(position.Captured), Position: position.Payload}
 }
 
 func (c *Core) buildDetails() *wire.AgentDetails {

@@ -52,7 +52,7 @@ func (c *Core) Status(now media.Instant) Status {
 			CaptureAgeSeconds: uint32(max(now.Sub(c.report.videoCapturedAt), 0) / time.Second),
 			CaptureKbps:       uint32(uplink.CaptureRate / 1000),
 			CapacityKbps:      uint32(uplink.Capacity / 1000),
-			ShortOfCapacity:   uplink.IsLowRate || uplink.Capacity < uplink.CaptureRate,
+			ShortOfCapacity:   uplink.IsLowRate || !uplink.IsDeferred && uplink.Capacity < uplink.CaptureRate,
 			LowRate:           uplink.IsLowRate,
 			RateLimitKbps:     uint32(uplink.RateLimit / 1000),
 			LowKbps:           uint32(uplink.LowRate / 1000),
@@ -60,6 +60,7 @@ func (c *Core) Status(now media.Instant) Status {
 			SpoolFreeMiB:      c.estimateSpoolFreeMiB(backlog.PendingBytes),
 			Fix:               c.buildFix(),
 			Details:           c.buildDetails(),
+			Upload:            c.buildUploadStatus(uplink),
 		},
 		Camera:       c.key.Camera,
 		Connected:    now < c.onlineUntil && c.info.Epoch != 0,
@@ -76,13 +77,17 @@ func (c *Core) estimateSpoolFreeMiB(ownBacklogBytes int64) uint32 {
 	return uint32(math.Ceil(float64(freeBytes) / (1 << 20) * float64(ownBacklogBytes+1) / float64(backlogBytes+1)))
 }
 
+func (c *Core) getPathName(index int) string {
+	if index < len(c.config.PathNames) {
+		return c.config.PathNames[index]
+	}
+	return "modem" + strconv.Itoa(index)
+}
+
 func (c *Core) listModems() []wire.ModemStatus {
 	modems := make([]wire.ModemStatus, len(c.paths))
 	for i := range modems {
-		modems[i] = wire.ModemStatus{Name: "modem" + strconv.Itoa(i), State: modemAbsent, Transport: c.GetRoute(i).GetTransport()}
-		if i < len(c.config.PathNames) {
-			modems[i].Name = c.config.PathNames[i]
-		}
+		modems[i] = wire.ModemStatus{Name: c.getPathName(i), State: modemAbsent, Transport: c.GetRoute(i).GetTransport()}
 	}
 	for _, stats := range c.sender.AppendPathStats(make([]bond.PathStats, 0, wire.MaxPaths)) {
 		modem := &modems[stats.Path]
@@ -93,18 +98,18 @@ func (c *Core) listModems() []wire.ModemStatus {
 }
 
 func (c *Core) sendStatus(now media.Instant) {
-	c.nextStatusAt = now.Add(statusInterval)
-	backlogBytes, freeBytes := c.spool.SumSharedUsage()
-	c.sender.SetSpoolUsage(now, backlogBytes, freeBytes)
+	c.scheduleNextStatus(now)
 	// A loss that goes on is reported once in a detailsPeriod. Offline, the spool's state keeps it.
-	if c.report.statusCount%detailsPeriod == 0 && now < c.onlineUntil {
+	if (c.report.statusCount%detailsPeriod == 0 || c.sender.IsIdle()) && now < c.onlineUntil {
 		c.spool.ReportGaps(func(event media.Frame) (uint32, error) { return c.submitFrame(event, now) })
 	}
 	status := c.Status(now)
-	if !c.report.advanceStatusCount() {
-		status.Details = nil
+	if !c.sendHeartbeat(now, &status.AgentStatus) {
+		if !c.report.advanceStatusCount() && !status.Upload.IsIdle {
+			status.Details = nil
+		}
+		c.sender.SendMessage(status.Encode())
 	}
-	c.sender.SendMessage(status.Encode())
 	if c.session.NeedsRekey() {
 		c.requestHandshake(now)
 	}
@@ -112,8 +117,8 @@ func (c *Core) sendStatus(now media.Instant) {
 
 // FlushStatus sends a status early, unless one has been sent after since. It reports whether the owner has such a status.
 func (c *Core) FlushStatus(since media.Instant) bool {
-	if c.nextStatusAt.Add(-statusInterval) <= since {
-		c.nextStatusAt = since
+	if c.heartbeat.statusAt <= since {
+		c.requestStatus(max(c.now, since+1))
 	}
 	return c.answeredStatusAt > since
 }
@@ -129,9 +134,15 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
 	}
 	if notice.Epoch > c.info.Epoch {
-		c.info.Epoch, c.nextStatusAt = notice.Epoch, now
+		c.info.Epoch = notice.Epoch
 		c.RaiseHighestEpoch(notice.Epoch)
 		c.reportSession(now)
+	}
+	if notice.Epoch != 0 { // The owner repeats it until a status has it.
+		c.requestStatus(now)
+	}
+	if notice.Upload != nil {
+		c.applyDirective(now, notice.Upload)
 	}
 	if notice.NoQuorum {
 		c.probeOtherNodes(now)

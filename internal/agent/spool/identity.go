@@ -38,7 +38,7 @@ func ReadBacklog(fileSystem vfs.FS, directory string) (camera string, id media.S
 		return "", 0, 0
 	}
 	for l := range s.state.allLogs {
-		byteCount += l.estimatePendingBytes()
+		byteCount += l.estimatePendingBytes(newIndexRange(0, l.FrameCount))
 	}
 	return s.state.Camera, s.state.ID, byteCount
 }

@@ -23,6 +23,7 @@ type run struct {
 	// EndedBefore is the start of the first later run that reached the cluster, in cluster time, or zero.
 	// Stored states may have the keys 11 and 15 to 17 with other meanings.
 	EndedBefore media.Timestamp `cbor:"12,keyasint"`
+	AlertMarks  []alertMark     `cbor:"30,keyasint,omitempty"`
 	// Logs is indexed by series. Format version 1 has only the main series, with its keys among those of the run.
 	Logs [media.SeriesCount]frameLog `cbor:"13,keyasint"`
 }
@@ -121,10 +122,10 @@ func (l *frameLog) findSegment(index uint32) *segment {
 	return nil
 }
 
-// estimatePendingBytes counts each pending frame on disk at its segment's mean frame size.
-func (l *frameLog) estimatePendingBytes() int64 {
+// estimatePendingBytes counts each pending frame of scope that is on disk at its segment's mean frame size.
+func (l *frameLog) estimatePendingBytes(scope media.SequenceRange) int64 {
 	var total int64
-	for _, indexes := range l.pending {
+	for _, indexes := range l.pending.Intersect(scope) {
 		first, end := uint32(indexes.Start), uint32(indexes.End)
 		for _, s := range l.segments[l.searchSegments(first):] {
 			if s.first >= end {

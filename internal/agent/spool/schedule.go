@@ -19,9 +19,10 @@ const (
 
 // schedule is the part of a Spool that decides what the next job does.
 type schedule struct {
-	job        Job
-	jobRunning bool
-	now        media.Instant // the time of the latest Poll
+	job          Job
+	jobRunning   bool
+	jobStartedAt media.Instant
+	now          media.Instant // the time of the latest Poll
 
 	stateDirty    bool
 	obsoleteFiles []string
@@ -45,7 +46,7 @@ func (s *Spool) Poll(now media.Instant) {
 		s.readError, s.unreadable, s.sendableStale, s.hasReadRetry = nil, nil, true, true
 	}
 	for !s.jobRunning && s.planJob() {
-		s.jobRunning = true
+		s.jobRunning, s.jobStartedAt = true, now
 		if s.config.StartJob != nil {
 			s.config.StartJob(&s.job)
 			return

@@ -258,7 +258,7 @@ func (s *Spool) Status() Status {
 	for l := range s.state.allLogs {
 		status.WithheldFrames += int(l.withheld.Count())
 		status.RefusedFrames += int(l.refused.Count())
-		status.PendingBytes += l.estimatePendingBytes()
+		status.PendingBytes += l.estimatePendingBytes(newIndexRange(0, l.FrameCount))
 	}
 	return status
 }

@@ -50,6 +50,23 @@ type Metadata struct {
 	WallClockOffset time.Duration `cbor:"4,keyasint"`
 	// LastContact is the latest known cluster time at which a run had a session.
 	LastContact media.Timestamp `cbor:"5,keyasint"`
+	// UploadPolicy is the one that the cluster last announced.
+	UploadPolicy UploadPolicy `cbor:"20,keyasint,omitzero"`
+	// ModemUsage is indexed by the modem's name.
+	ModemUsage map[string]ModemUsage `cbor:"21,keyasint,omitempty"`
+}
+
+// UploadPolicy is the stored form of wire.UploadPolicy.
+type UploadPolicy struct {
+	IsOnDemand       bool          `cbor:"1,keyasint,omitempty"`
+	UploadWithin     time.Duration `cbor:"2,keyasint,omitempty"`
+	ModemBudgetBytes int64         `cbor:"3,keyasint,omitempty"`
+}
+
+// ModemUsage is the stored form of bond.MonthlyUsage.
+type ModemUsage struct {
+	Month int   `cbor:"1,keyasint,omitempty"`
+	Bytes int64 `cbor:"2,keyasint,omitempty"`
 }
 
 type state struct {

@@ -1,0 +1,119 @@
+package core
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// A heartbeat is sent up to heartbeatTolerance early for a new GPS fix, and waits up to twice that long for one. Heartbeats
+	// thus lock onto the receiver's cycle, and the position that they carry is new.
+	heartbeatTolerance = 100 * time.Millisecond
+	// staleCaptureSeconds is the AgentStatus.CaptureAgeSeconds from which an idle agent reports at once that it has no video.
+	staleCaptureSeconds = 3
+)
+
+// statusSummary is the part of a status whose changes an idle agent reports at once.
+type statusSummary struct {
+	deferral                    wire.DeferralReason
+	override                    wire.OverrideReason
+	isIdle, isSpoolFull         bool
+	hasVideo                    bool
+	downModems, exhaustedModems uint8
+}
+
+// heartbeatState decides between a status and a heartbeat.
+type heartbeatState struct {
+	summary statusSummary
+	// statusAt is when the latest status was sent, and messageAt the latest status or heartbeat.
+	statusAt, messageAt media.Instant
+	// unconfirmedAt is the earliest sending time of a status that the owner must answer before heartbeats replace it.
+	unconfirmedAt   media.Instant
+	nextKeepaliveAt media.Instant
+}
+
+func summarizeStatus(status *wire.AgentStatus) statusSummary {
+	summary := statusSummary{
+		deferral: status.Upload.Deferral, override: status.Upload.Override, isIdle: status.Upload.IsIdle,
+		isSpoolFull: status.SpoolFull, hasVideo: status.CaptureAgeSeconds < staleCaptureSeconds,
+	}
+	for index, modem := range status.Modems {
+		if modem.State == modemAbsent || modem.State == string(bond.PathDown) {
+			summary.downModems |= 1 << index
+		}
+	}
+	for index, budget := range status.Upload.Budgets {
+		if budget.IsExhausted() {
+			summary.exhaustedModems |= 1 << index
+		}
+	}
+	return summary
+}
+
+// requestStatus makes a status due, which no heartbeat replaces.
+func (c *Core) requestStatus(now media.Instant) {
+	c.nextStatusAt, c.heartbeat.unconfirmedAt = min(c.nextStatusAt, now), now
+}
+
+// isStatusDue reports whether to send a status or a heartbeat. The owner must learn at once that an idle agent has woken.
+func (c *Core) isStatusDue(now media.Instant) bool {
+	return now >= c.nextStatusAt || c.heartbeat.summary.isIdle && !c.sender.IsIdle()
+}
+
+// scheduleNextStatus follows each status or heartbeat.
+func (c *Core) scheduleNextStatus(now media.Instant) {
+	c.heartbeat.messageAt, c.nextStatusAt = now, now.Add(statusInterval)
+	if c.sender.IsIdle() && c.report.position.Payload != nil {
+		c.nextStatusAt = now.Add(wire.HeartbeatInterval + 2*heartbeatTolerance)
+	}
+}
+
+// alignHeartbeat follows each new GPS fix.
+func (c *Core) alignHeartbeat(now media.Instant) {
+	if c.sender.IsIdle() && now.Sub(c.heartbeat.messageAt) >= wire.HeartbeatInterval-heartbeatTolerance {
+		c.nextStatusAt = min(c.nextStatusAt, now)
+	}
+}
+
+// sendHeartbeat sends a heartbeat in place of status, unless the owner needs status.
+func (c *Core) sendHeartbeat(now media.Instant, status *wire.AgentStatus) (isSent bool) {
+	h, summary := &c.heartbeat, summarizeStatus(status)
+	if summary != h.summary || c.report.statusCount == 0 || now.Sub(h.statusAt) >= wire.IdleStatusInterval {
+		h.summary, h.unconfirmedAt = summary, now
+	}
+	if !summary.isIdle || c.answeredStatusAt < h.unconfirmedAt || h.unconfirmedAt == now {
+		h.statusAt = now
+		return false
+	}
+	var heartbeat wire.Heartbeat
+	if status.Fix != nil {
+		heartbeat.Fix = *status.Fix
+	}
+	c.sender.SendMessage(heartbeat.Append(nil))
+	return true
+}
+
+// buildReplicaKeepalive keeps a NAT mapping from the path of the heartbeats to the replica, which is in another failure domain than
+// the owner. After a takeover the replica wakes a watched camera through it. It does not answer the keepalive.
+func (c *Core) buildReplicaKeepalive(now media.Instant, buffer []byte) (Datagram, bool) {
+	if now < c.heartbeat.nextKeepaliveAt {
+		return Datagram{}, false
+	}
+	addresses := c.spool.Metadata().Addresses
+	path, isUsable := c.sender.GetPrimaryPath()
+	if !isUsable || len(addresses) < 2 {
+		return Datagram{}, false
+	}
+	c.heartbeat.nextKeepaliveAt = now.Add(bond.KeepaliveInterval)
+	return c.routeToAddress(now, int(path), addresses[1], wire.AppendOwnerQuery(buffer[:0], c.key.Camera, c.session.ID(), path)), true
+}
+
+// acceptWake lets the handshake that a Reset starts leave from the port that received it, since the edge of the others may be dead.
+func (c *Core) acceptWake(path int, port bond.PortIndex, reset wire.Header) {
+	if c.session != nil && reset.Session == c.session.ID() && c.sender.IsIdle() && c.paths[path].isUp {
+		c.sender.TryPort(wire.PathID(path), port)
+	}
+}
