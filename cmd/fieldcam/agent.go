@@ -27,6 +27,7 @@ type agentFlags struct {
 	vehicleFile                     string
 	camera                          config.Camera
 	interfaces, unmeteredInterfaces []string
+	monthlyBudgets                  map[string]string
 }
 
 func newAgentCommand() *cobra.Command {
@@ -86,6 +87,8 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 	flags.StringSliceVar(&f.interfaces, "interface", nil,
 		"`name` of a modem's network interface; repeat it for each modem (default: the routing table's choice)")
 	flags.StringSliceVar(&f.unmeteredInterfaces, "unmetered", nil, "`name` of an --interface whose data is free, such as station Wi-Fi")
+	flags.StringToStringVar(&f.monthlyBudgets, "monthly-budget", nil,
+		"`name=size` of an --interface and its data allowance, such as wwan0=20GB (default: the upload policy's)")
 	flags.StringVar(&f.GPSDAddress, "gpsd", "", "`address` of gpsd, such as localhost:2947, from which to record the position")
 	flags.Func("spool-limit", "largest `size` of the spool, such as 32GB (default: most of the free space)", func(text string) error {
 		return f.SpoolLimit.UnmarshalText([]byte(text))
@@ -116,6 +119,15 @@ func (f *agentFlags) loadVehicle() (config.Vehicle, error) {
 	}
 	for _, name := range f.interfaces {
 		vehicle.Modems = append(vehicle.Modems, config.Modem{Interface: name, IsUnmetered: slices.Contains(f.unmeteredInterfaces, name)})
+	}
+	for name, size := range f.monthlyBudgets {
+		index := slices.Index(f.interfaces, name)
+		if index < 0 || vehicle.Modems[index].IsUnmetered {
+			return vehicle, fmt.Errorf("--monthly-budget names %q, which is not a metered one of the --interface values %q", name, f.interfaces)
+		}
+		if err := vehicle.Modems[index].MonthlyBudget.UnmarshalText([]byte(size)); err != nil {
+			return vehicle, fmt.Errorf("--monthly-budget %s=%s: %w", name, size, err)
+		}
 	}
 	if err := camera.ReadKeyFile("."); err != nil {
 		return vehicle, fmt.Errorf("--key-file: %w", err)

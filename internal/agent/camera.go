@@ -51,7 +51,9 @@ type camera struct {
 	statesAtReload [media.TrackCount]trackState
 	sourceEnded    bool
 	sourceError    error
-	refusalCount   int
+	// hasPlayedFile says that the source that has ended is a regular file, so that no restart would record anything new.
+	hasPlayedFile bool
+	refusalCount  int
 }
 
 // openCamera returns a camera that shares nothing with the event loop until applyChange.
@@ -101,15 +103,16 @@ func (c *camera) setConfig(settings config.Camera) {
 
 func (c *camera) buildCoreConfig() core.Config {
 	return core.Config{
-		Key:         c.config.Key,
-		Version:     c.loop.config.Version,
-		FS:          vfs.Default,
-		Directory:   c.spoolDirectory,
-		PathCount:   1,
-		MinBitrate:  c.config.MinBitrateKbps * 1000,
-		MaxBitrate:  c.config.MaxBitrateKbps * 1000,
-		SourceDelay: c.config.SourceDelay,
-		WallClock:   media.NewTimestamp(time.Now()),
+		Key:          c.config.Key,
+		Version:      c.loop.config.Version,
+		FS:           vfs.Default,
+		Directory:    c.spoolDirectory,
+		PathCount:    1,
+		MinBitrate:   c.config.MinBitrateKbps * 1000,
+		MaxBitrate:   c.config.MaxBitrateKbps * 1000,
+		SourceDelay:  c.config.SourceDelay,
+		IsUploadOnly: c.loop.config.UploadOnly,
+		WallClock:    media.NewTimestamp(time.Now()),
 		Observer: core.Observer{
 			OnSession: func(_ media.Instant, session core.SessionInfo) {
 				c.refusalCount = 0

@@ -138,7 +138,7 @@ func (l *eventLoop) applyChange(ctx context.Context, now media.Instant, change *
 	if change.hasNewModems {
 		l.modems = nil
 		for _, modem := range l.config.Modems {
-			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
+			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered, MonthlyBudgetBytes: int64(modem.MonthlyBudget)}))
 		}
 	}
 	for index, c := range l.cameras {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -126,7 +127,8 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 		}
 	}
 	if err := source.Run(ctx, settings); ctx.Err() == nil {
-		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err) })
+		info, statError := os.Stat(settings.Location)
+		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err, statError == nil && info.Mode().IsRegular()) })
 	}
 }
 
@@ -143,7 +145,7 @@ func (c *camera) waitForSpoolQueue(frame source.Frame) (hasRoom bool) {
 	}
 }
 
-func (c *camera) endSource(videoTrack media.Track, err error) {
+func (c *camera) endSource(videoTrack media.Track, err error, isRegularFile bool) {
 	if c.core.SetSourceError(videoTrack, err); videoTrack == media.TrackLowVideo {
 		if err != nil {
 			c.logger.Error("the low source has failed; the main video goes on", "error", err)
@@ -153,7 +155,7 @@ func (c *camera) endSource(videoTrack media.Track, err error) {
 	if low, exists := c.sources[media.TrackLowVideo]; exists {
 		low.cancel()
 	}
-	if c.sourceEnded, c.sourceError = true, err; err != nil {
+	if c.sourceEnded, c.sourceError, c.hasPlayedFile = true, err, isRegularFile; err != nil {
 		c.logger.Error("the source has failed", "error", err)
 	} else {
 		c.logger.Info("the source has ended; waiting for acknowledgements", "frames", c.core.PendingFrames())

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -37,6 +39,7 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 		SpoolBytes:       current.Spool.DiskBytes,
 		SpoolLimitBytes:  current.Spool.LimitBytes,
 		OrphanedSpools:   c.orphanedSpools,
+		UploadState:      describeUpload(&current.AgentStatus),
 	}
 	if current.Refusal != nil && c.refusalCount >= finalRefusalCount {
 		status.Refusal = current.Refusal.Error()
@@ -51,6 +54,19 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 	return status
 }
 
+func describeUpload(status *wire.AgentStatus) control.UploadState {
+	state := control.UploadState{Deferral: status.Upload.Deferral.String(), Override: status.Upload.Override.String(), IsIdle: status.Upload.IsIdle}
+	for _, request := range status.Upload.Requests {
+		state.RequestedBytes += int64(request.RemainingKiB) << 10
+	}
+	for index, budget := range status.Upload.Budgets {
+		if budget.LimitBytes > 0 {
+			state.Budgets = append(state.Budgets, control.ModemBudget{Name: status.Modems[index].Name, UsedBytes: budget.UsedBytes, LimitBytes: budget.LimitBytes})
+		}
+	}
+	return state
+}
+
 // checkFinished reports whether the source never worked, or has ended and nothing more can be uploaded.
 func (c *camera) checkFinished(status control.Status) (bool, error) {
 	switch {
@@ -60,6 +76,10 @@ func (c *camera) checkFinished(status control.Status) (bool, error) {
 		return true, nil
 	case status.Refusal != "":
 		return true, fmt.Errorf("%s; %d frames stay in the spool %q", status.Refusal, status.BacklogFrames, c.spoolDirectory)
+	case status.BacklogFrames > 0 && status.Upload.Deferral != 0 && status.Upload.Override <= wire.OverrideAge && !c.hasPlayedFile:
+		// Nothing is recorded until the agent is started again, so it does not wait for an upload that may be a day away.
+		return true, fmt.Errorf("the source has ended, and the upload policy or a modem's budget defers %d frames; they stay in the spool %q for the next run",
+			status.BacklogFrames, c.spoolDirectory)
 	case status.BacklogFrames > uint64(status.WithheldFrames+status.UnreadableFrames)+status.RefusedFrames:
 		return false, nil
 	case status.UnreadableFrames > 0:
@@ -102,6 +122,7 @@ func newStatusReporter(now media.Instant) *statusReporter {
 func (r *statusReporter) logChanges(now media.Instant, status control.Status) {
 	r.logConnection(now, status)
 	r.logSpool(now, status)
+	r.logUpload(status)
 	r.previous = status
 }
 
@@ -120,6 +141,24 @@ func (r *statusReporter) logConnection(now media.Instant, status control.Status)
 	}
 	if status.Provisional && !r.previous.Provisional {
 		r.logger.Warn("another spool was enrolled with this key; footage is marked provisional until a supervisor approves this device")
+	}
+}
+
+func (r *statusReporter) logUpload(status control.Status) {
+	current, previous := status.UploadState, r.previous.UploadState
+	// A stall of the modems that have room changes the deferral for a moment, so the budgets have their own line.
+	if isOnDemand := current.Deferral == wire.DeferralPolicy.String(); isOnDemand != (previous.Deferral == wire.DeferralPolicy.String()) {
+		r.logger.Info("the upload policy has changed", "on_demand", isOnDemand)
+	}
+	if current.Override != "" && current.Override != previous.Override {
+		r.logger.Warn("deferred footage is uploaded over the metered modems", "reason", current.Override)
+	}
+	for _, budget := range current.Budgets {
+		if budget.UsedBytes >= budget.LimitBytes && !slices.ContainsFunc(previous.Budgets, func(old control.ModemBudget) bool {
+			return old.Name == budget.Name && old.UsedBytes >= old.LimitBytes
+		}) {
+			r.logger.Warn("a modem is past its monthly budget", "interface", budget.Name, "budget_bytes", budget.LimitBytes)
+		}
 	}
 }
 

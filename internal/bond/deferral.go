@@ -100,7 +100,8 @@ func (s *Sender) updateDeferral(now media.Instant) {
 	d.hasRequestedBacklog = q.hasRequestedBacklog()
 	d.holdsLive = d.defersLive() || d.hasRequestedBacklog && !d.isAwake && !d.rules.IsSuspended
 
-	needsMeteredPaths := !d.defersLive() || q.hasUndeferredFrames()
+	// Frames in memory have been started, so they are finished on any path.
+	needsMeteredPaths := !d.defersLive() || q.hasUndeferredFrames() || len(q.frames) > 0 && !s.hasUsablePath(costUnmetered)
 	usesUnmeteredPaths := !needsMeteredPaths && s.hasUsablePath(costUnmetered) && (len(q.unacknowledged) > 0 || s.estimateCaptureRate(now) > 0)
 	d.isIdle = !needsMeteredPaths && !usesUnmeteredPaths
 	switch {
@@ -167,7 +168,7 @@ func (q *backfillQueue) hasUndeferredFrames() bool {
 	for len(q.due) > 0 && !containsAny(q.unacknowledged, q.due[:1]) {
 		q.due = q.due[1:]
 	}
-	return len(q.due) > 0 || len(q.frames) > 0 || containsAny(q.unacknowledged, q.requested) || containsAny(q.unacknowledged, eventSequences[:])
+	return len(q.due) > 0 || containsAny(q.unacknowledged, q.requested) || containsAny(q.unacknowledged, eventSequences[:])
 }
 
 func containsAny(set media.SequenceSet, ranges []media.SequenceRange) bool {

@@ -76,6 +76,8 @@ type Camera struct {
 type Modem struct {
 	Interface   string `yaml:"interface"`
 	IsUnmetered bool   `yaml:"unmetered"`
+	// MonthlyBudget, unless it is 0, replaces the budget of the cameras' upload policy.
+	MonthlyBudget ByteSize `yaml:"monthly_budget"`
 }
 
 // UnmarshalText reads the short form of a modem, which is the name of its interface.
@@ -84,17 +86,20 @@ func (m *Modem) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// SpoolLimit is the most bytes that a vehicle's spools take together, or 0 for the default.
-type SpoolLimit int64
+// ByteSize is a limit of at least 1 MB, or 0 for the default.
+type ByteSize int64
+
+// SpoolLimit is the most bytes that a vehicle's spools take together.
+type SpoolLimit = ByteSize
 
 // UnmarshalText reads a size such as "32GB".
-func (l *SpoolLimit) UnmarshalText(text []byte) error {
+func (l *ByteSize) UnmarshalText(text []byte) error {
 	limit, err := humanize.ParseBytes(string(text))
 	// ParseBytes ignores commas, and would read "1,5GB" as 15 GB.
 	if err != nil || limit < minSpoolLimit || slices.Contains(text, ',') {
 		return errors.New("expected " + spoolLimitForm)
 	}
-	*l = SpoolLimit(min(limit, math.MaxInt64))
+	*l = ByteSize(min(limit, math.MaxInt64))
 	return nil
 }
 
@@ -137,6 +142,9 @@ func (d *decoder) completeVehicle(vehicle *Vehicle) {
 		if !interfaceNamePattern.MatchString(modem.Interface) {
 			d.reportProblem(fmt.Sprintf("modems[%d].interface", index),
 				"expected the name of one network interface, such as wwan0, not %q", modem.Interface)
+		}
+		if modem.IsUnmetered && modem.MonthlyBudget != 0 {
+			d.reportProblem(fmt.Sprintf("modems[%d].monthly_budget", index), "an unmetered interface has no budget; remove one of the two settings")
 		}
 	}
 	if _, port, _ := net.SplitHostPort(vehicle.GPSDAddress); port == "" && vehicle.GPSDAddress != "" {

@@ -58,7 +58,7 @@ func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 		frontCamera + "modems: [{}]":           ":5: modems[0].interface: expected the name",
 		frontCamera + "modems:\n- a0, a1":      `:6: modems[0].interface: expected the name of one network interface`,
 		frontCamera + "modems: [/dev/ttyUSB0]": `not "/dev/ttyUSB0"`,
-		frontCamera + "modems: [name: wwan0]":  "expected one of interface, unmetered",
+		frontCamera + "modems: [name: wwan0]":  "expected one of interface, monthly_budget, unmetered",
 		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, dscp, gpsd, modems, spool_limit",
 		frontCamera + "no_audio: true":         "indent it under an item of `cameras:`",
 		frontCamera + "gpsd: localhost":        ":5: gpsd: expected a host and port",

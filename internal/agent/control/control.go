@@ -53,6 +53,26 @@ type Status struct {
 	// SendErrors says, by modem, why one that is down reaches no node.
 	SendErrors     map[string]string `json:"send_errors,omitempty"`
 	OrphanedSpools []OrphanedSpool   `json:"orphaned_spools,omitempty"`
+	UploadState    UploadState       `json:"upload"`
+}
+
+// UploadState says how the agent follows its upload policy.
+type UploadState struct {
+	// Deferral and Override are the names of a wire.DeferralReason and a wire.OverrideReason.
+	Deferral string `json:"deferral,omitempty"`
+	Override string `json:"override,omitempty"`
+	IsIdle   bool   `json:"idle"`
+	// RequestedBytes is what is left to upload of the footage requests.
+	RequestedBytes int64 `json:"requested_bytes"`
+	// Budgets lists the modems that have one.
+	Budgets []ModemBudget `json:"budgets,omitempty"`
+}
+
+// ModemBudget is a modem's traffic in this month, for all cameras of the vehicle.
+type ModemBudget struct {
+	Name       string `json:"name"`
+	UsedBytes  int64  `json:"used_bytes"`
+	LimitBytes int64  `json:"limit_bytes"`
 }
 
 // OrphanedSpool has the backlog of a camera that is no longer configured on this device.
