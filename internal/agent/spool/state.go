@@ -51,9 +51,9 @@ type Metadata struct {
 	// LastContact is the latest known cluster time at which a run had a session.
 	LastContact media.Timestamp `cbor:"5,keyasint"`
 	// UploadPolicy is the one that the cluster last announced.
-	UploadPolicy UploadPolicy `cbor:"20,keyasint,omitzero"`
+	UploadPolicy UploadPolicy `cbor:"6,keyasint,omitzero"`
 	// ModemUsage is indexed by the modem's name.
-	ModemUsage map[string]ModemUsage `cbor:"21,keyasint,omitempty"`
+	ModemUsage map[string]ModemUsage `cbor:"7,keyasint,omitempty"`
 }
 
 // UploadPolicy is the stored form of wire.UploadPolicy.
