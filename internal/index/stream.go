@@ -47,7 +47,8 @@ type Store interface {
 	ApplyBatch(batch Batch) error
 	// Sync makes durable what ReadCursors has reported. A store in memory does nothing.
 	Sync() error
-	// DropSynced permits a node that is no index node to forget the changes that all three have synced.
+	// DropSynced permits a node that is no index node to forget the changes that all three have synced. It must
+	// forget an origin whole or not at all, and then call Stream.Reset.
 	DropSynced(synced Cursors)
 }
 

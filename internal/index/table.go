@@ -3,7 +3,6 @@ package index
 import (
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -11,7 +10,12 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 )
 
-const entriesPerBatch = 1000
+const (
+	entriesPerBatch = 1000
+	// minDroppedKeys is the least number of released keys for which a process starts a new origin, of which
+	// the index nodes keep a cursor for as long as it has a key.
+	minDroppedKeys = 1000
+)
 
 // Entry is one key of a Table with its value.
 type Entry[Key comparable, Value any] struct {
@@ -47,9 +51,9 @@ type TableConfig[Key comparable, Value any] struct {
 type Table[Key comparable, Value any] struct {
 	*Stream
 	config TableConfig[Key, Value]
-	origin Origin
 
 	mutex   sync.RWMutex // Taken before the Stream's.
+	origin  Origin
 	values  map[Key]Value
 	changes ChangeLog[Key]
 	// released has the keys of this process that are dropped once they are synced.
@@ -95,7 +99,7 @@ func (t *Table[Key, Value]) reportChanges(entries []Entry[Key, Value]) {
 }
 
 // ReleaseKeys says that this process will not update keys, as when it no longer owns a camera. Unless this node is an
-// index node, it drops them once all three have them.
+// index node, it drops them once all three have them, and they are at least a thousand and half of its keys.
 func (t *Table[Key, Value]) ReleaseKeys(keys ...Key) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -193,6 +197,7 @@ func (s *tableStore[Key, Value]) Sync() error {
 	return s.config.Sync()
 }
 
+// DropSynced drops only whole origins. A holder that lacked some changes of an origin would move a new receiver's cursor past them.
 func (s *tableStore[Key, Value]) DropSynced(synced Cursors) {
 	t := (*Table[Key, Value])(s)
 	t.mutex.Lock()
@@ -200,15 +205,36 @@ func (s *tableStore[Key, Value]) DropSynced(synced Cursors) {
 	var keys []Key
 	for origin, cursor := range synced {
 		if origin != t.origin && cursor >= t.changes.GetCursor(origin) {
-			keys = slices.Concat(keys, t.changes.RemoveOrigin(origin))
+			keys = append(keys, t.changes.RemoveOrigin(origin)...)
+			t.Reset()
 		}
 	}
-	for key := range t.released {
-		if _, number, _ := t.changes.GetLatest(key); number < synced[t.origin] {
-			keys = append(keys, key)
-		}
+	if len(t.released) >= minDroppedKeys && 2*len(t.released) >= len(t.values)-len(keys) {
+		keys = append(keys, t.replaceOrigin(synced[t.origin])...)
 	}
 	if t.deleteKeys(keys); t.config.OnDrop != nil && len(keys) > 0 {
 		t.config.OnDrop(keys)
 	}
+}
+
+// replaceOrigin moves the keys that are not released to a new origin, and returns the others. It does nothing unless
+// those are all among the first syncedCount changes.
+func (t *Table[Key, Value]) replaceOrigin(syncedCount uint64) (dropped []Key) {
+	for key := range t.released {
+		if _, number, _ := t.changes.GetLatest(key); number >= syncedCount {
+			return nil
+		}
+	}
+	keys := t.changes.RemoveOrigin(t.origin)
+	t.origin = NewOrigin()
+	for _, key := range keys {
+		if _, isReleased := t.released[key]; isReleased {
+			dropped = append(dropped, key)
+		} else {
+			t.changes.AddChange(t.origin, Change[Key]{Key: key, Number: t.changes.GetCursor(t.origin)})
+		}
+	}
+	t.Publish(t.origin, t.changes.GetCursor(t.origin))
+	t.Reset()
+	return dropped
 }

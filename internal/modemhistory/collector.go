@@ -14,10 +14,12 @@ type collector struct {
 	// process keeps this process's part of a minute apart from that of the camera's next owner.
 	process uint64
 
-	mutex     sync.Mutex
-	cameras   map[media.CameraID]*cameraState
-	rows      []row
-	readings  []usageEntry
+	mutex    sync.Mutex
+	cameras  map[media.CameraID]*cameraState
+	rows     []row
+	readings []usageEntry
+	// finalKeys are those of the readings whose run, month or time at this node has ended.
+	finalKeys []usageKey
 	pollCount uint64
 	// servedAt is the last second of service, and servedSeconds has a bit for each one in its minute.
 	servedAt      media.Timestamp
@@ -94,6 +96,9 @@ func (c *collector) emitRows(state *cameraState) {
 		return
 	}
 	if reading := newReading(report); reading.Key != state.emitted.Key || reading.Value.ByteCount != state.emitted.Value.ByteCount {
+		if reading.Key != state.emitted.Key {
+			c.finalKeys = append(c.finalKeys, state.emitted.Key)
+		}
 		c.readings, state.emitted = append(c.readings, reading), reading
 	}
 }
@@ -114,16 +119,17 @@ func (c *collector) listUnflushedMinutes(camera media.CameraID) (rows []row) {
 }
 
 // takeRows returns what has changed since the last call, and forgets the cameras that have left this node.
-func (c *collector) takeRows() ([]row, []usageEntry) {
+func (c *collector) takeRows() (rows []row, readings []usageEntry, finalKeys []usageKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for camera, state := range c.cameras {
 		c.emitRows(state)
 		if state.lastPoll != c.pollCount {
+			c.finalKeys = append(c.finalKeys, state.emitted.Key)
 			delete(c.cameras, camera)
 		}
 	}
-	rows, readings := c.rows, c.readings
-	c.rows, c.readings = nil, nil
-	return rows, readings
+	rows, readings, finalKeys = c.rows, c.readings, c.finalKeys
+	c.rows, c.readings, c.finalKeys = nil, nil, nil
+	return rows, readings, finalKeys
 }

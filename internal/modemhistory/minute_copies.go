@@ -35,8 +35,9 @@ func (h *History) listReachablePeers() (nodes []mesh.NodeID) {
 
 // flushRows stores the collected rows, and pushes each minute to one node of the subcluster. A minute whose push fails has one copy.
 func (h *History) flushRows(ctx context.Context) {
-	rows, readings := h.collector.takeRows()
+	rows, readings, finalKeys := h.collector.takeRows()
 	h.usage.putEntries(readings)
+	h.usage.table.ReleaseKeys(finalKeys...)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var pushes sync.WaitGroup

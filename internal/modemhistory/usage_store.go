@@ -53,14 +53,17 @@ func newUsageStore(config Config, database *database) *usageStore {
 	return s
 }
 
-// putEntries forwards entries. A node that is no index node drops them once they are synced.
 func (s *usageStore) putEntries(entries []usageEntry) {
-	entries = slices.DeleteFunc(entries, func(entry usageEntry) bool { return entry.Value.ByteCount == 0 })
+	s.table.PutEntries(slices.DeleteFunc(entries, func(entry usageEntry) bool { return entry.Value.ByteCount == 0 })...)
+}
+
+// putFinalEntries is putEntries for entries that this process will not update, which a node that is no index node may drop.
+func (s *usageStore) putFinalEntries(entries []usageEntry) {
 	keys := make([]usageKey, len(entries))
 	for position, entry := range entries {
 		keys[position] = entry.Key
 	}
-	s.table.PutEntries(entries...)
+	s.putEntries(entries)
 	s.table.ReleaseKeys(keys...)
 }
 
@@ -157,13 +160,13 @@ func (s *usageStore) ensureLoaded() error {
 	err := s.database.scanRows([][]byte{{keyUsage}}, func(r row) error {
 		entry, err := decodeUsageRow(r)
 		if entries = append(entries, entry); err == nil && len(entries) == rowsPerBatch {
-			s.putEntries(entries)
+			s.putFinalEntries(entries)
 			entries = nil
 		}
 		return err
 	})
 	if err == nil {
-		s.putEntries(entries)
+		s.putFinalEntries(entries)
 		s.loadedOpenCount.Store(openCount)
 	}
 	return err
@@ -183,7 +186,7 @@ func (s *usageStore) settleOldRuns(ctx context.Context, now media.Timestamp) err
 	for _, camera := range cameras {
 		if settled, replaced := s.getCamera(camera).settleOldRuns(now); len(replaced) > 0 {
 			s.saveMutex.Lock()
-			s.putEntries([]usageEntry{{Key: usageKey{Camera: camera}, Value: settled}})
+			s.putFinalEntries([]usageEntry{{Key: usageKey{Camera: camera}, Value: settled}})
 			s.table.DeleteKeys(replaced...)
 			s.forgetKeys(replaced)
 			s.saveMutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,12 +86,19 @@ func TestOwnerKeepsItsBytesUntilThreeIndexNodesHaveThemOnDisk(t *testing.T) {
 	f.openNode(3, ownerDisk, "/history")
 	f.openNode(2, indexDisk, "/history")
 	f.nodes[2].database.close()
-	f.sendBytes(3, 100)
+	const cameraCount = 1000
+	f.nodes[3].collector.addReports(func(yield func(Report) bool) {
+		for camera := range media.CameraID(cameraCount) {
+			yield(Report{Camera: camera + 1, Run: 1, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", Bytes: ByteCounts{Sent: 100}}}})
+		}
+	})
+	f.nodes[3].collector.addReports(slices.Values([]Report{}))
+	f.nodes[3].flushRows(t.Context())
 	f.waitForBytes(3, 100)
 	require.Never(t, func() bool { return len(f.nodes[3].usage.getCamera(7)) == 0 }, time.Second, waitInterval)
 
 	f.openNode(3, ownerDisk, "/history")
-	require.Equal(t, 1, f.countUsageRows(3))
+	require.Equal(t, cameraCount, f.countUsageRows(3))
 	f.openNode(2, indexDisk, "/history")
 	require.Eventually(t, func() bool { return f.countUsageRows(3) == 0 }, waitTimeout, waitInterval)
 
