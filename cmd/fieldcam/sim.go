@@ -155,6 +155,9 @@ func checkSimResult(result *report.Report) error {
 	if count := result.CountViolations(); count > 0 {
 		return addExitCode(fmt.Errorf("the run had %d violations", count), simExitViolation)
 	}
+	if count := result.Simulator.RefusedPorts; count > 0 {
+		return addExitCode(fmt.Errorf("the run is invalid: a load host had no ephemeral port or file descriptor for %d source ports; raise its limits or use more load hosts", count), simExitInvalidRun)
+	}
 	if !result.IsValid() {
 		return addExitCode(fmt.Errorf("the run is invalid: simulator.lag_ms.p99 is over %d; lower --scale or use more cores", report.MaxLagMs), simExitInvalidRun)
 	}

@@ -28,7 +28,7 @@ func (r *run) addCameras(ctx context.Context, group string) error {
 		}
 	}
 	for i := range r.plan.RegisteredCameraCount {
-		name := fmt.Sprintf("%sregistered-%d-%d", r.cameraNamePrefix, r.plan.Cameras[0].Index, i)
+		name := fmt.Sprintf("%sregistered-%d-%d", r.cameraNamePrefix, r.share.Index, i)
 		requests = append(requests, client.NewCamera{Name: name, Group: group})
 	}
 	var keys []client.CameraKey

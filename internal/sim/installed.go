@@ -23,6 +23,8 @@ const (
 	// retentionMargin is how long an installed cluster keeps the recordings beyond the run's length.
 	retentionMargin = 24 * time.Hour
 	cleanupTimeout  = time.Minute
+	// manualRecoveryTime is how long a node may take to be ready after the scheduled end of an operator's fault.
+	manualRecoveryTime = 10 * time.Second
 	// finalStatusTime lets the agents, which send a status each second, report that they have no backlog.
 	finalStatusTime = 3 * time.Second
 )
@@ -50,6 +52,14 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	if options.Share.Count > 1 && spec.HasEvent(scenario.SiteLimit) {
 		return nil, fmt.Errorf("the queue of a %s event needs one load host, and the run has %d", scenario.SiteLimit, options.Share.Count)
 	}
+	if spec.HasViewerLinks() {
+		return nil, errors.New("a viewer group with link needs a local cluster")
+	}
+	if options.ProfileDirectory != "" {
+		if err := os.MkdirAll(options.ProfileDirectory, 0o755); err != nil {
+			return nil, err
+		}
+	}
 	if spec.Archive != nil {
 		return nil, errors.New("a scenario with archive needs a local cluster; an installed cluster uses its own archive settings")
 	}
@@ -70,20 +80,23 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 		clear(r.cells)
 	}
 	r.target, r.api, r.clientConfig, r.idleTime = r, api, options.Client, finalStatusTime
-	r.profilesNodes = options.ProfilesNodes
+	r.share, r.profilesNodes, r.history.LacksHoldings = options.Share, options.ProfilesNodes, true
 	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, Site: r.site, OnTick: r.recordLag})
-	var domains []string
-	for index, node := range nodes {
-		if !slices.Contains(domains, node.FailureDomain) {
-			domains = append(domains, node.FailureDomain)
-		}
-		r.addNode(node.ID, slices.Index(domains, node.FailureDomain), node.Address).isObserved = index%options.Share.Count == options.Share.Index
+	r.addInstalledNodes(nodes)
+	result, err := newResult(spec, options)
+	if err != nil {
+		return nil, err
+	}
+	// The shares of a run need one group and one series of names, since each console shows the cameras of all.
+	suffix := strings.ToLower(rand.Text()[:8])
+	if !options.Start.IsZero() {
+		suffix = hex.EncodeToString(result.RunDigest[:4])
 	}
 	if err := r.checkShare(options.Share, status.Storage.FreeBytes); err != nil {
 		return nil, err
 	}
 	defer r.revokeCameras(ctx)
-	if err := r.prepareWorkload(ctx, options.Start); err != nil {
+	if err := r.prepareWorkload(ctx, "simulation-"+suffix, options.Start); err != nil {
 		return nil, err
 	}
 	if err := r.runWorkload(ctx); err != nil {
@@ -100,7 +113,23 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	if err := r.addProfiles(totals.Counts.Nodes, options.ProfileDirectory); err != nil {
 		return nil, err
 	}
-	return newResult(spec, options, totals)
+	result.Totals = totals
+	return result, nil
+}
+
+// addInstalledNodes numbers the sites in the order of their names. Each node's metrics are read by one share.
+func (r installedRun) addInstalledNodes(nodes []client.NodeStatus) {
+	var domains []string
+	for _, node := range nodes {
+		domains = append(domains, node.FailureDomain)
+	}
+	slices.Sort(domains)
+	domains = slices.Compact(domains)
+	for index, node := range nodes {
+		n := r.addNode(node.ID, slices.Index(domains, node.FailureDomain), node.Address)
+		hasOwnAddress := !slices.ContainsFunc(nodes, func(other client.NodeStatus) bool { return other.ID != node.ID && other.Address == node.Address })
+		n.isObserved = hasOwnAddress && index%r.share.Count == r.share.Index
+	}
 }
 
 // checkShare refuses a run that would use more than half of the free space, which real cameras need.
@@ -115,17 +144,22 @@ func (r installedRun) checkShare(share plan.Share, freeBytes int64) error {
 }
 
 // prepareWorkload adds the cameras and viewers, and waits until start.
-func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) error {
-	group := "simulation-" + strings.ToLower(rand.Text()[:8])
+func (r installedRun) prepareWorkload(ctx context.Context, group string, start time.Time) error {
 	r.cameraNamePrefix = group + "-"
 	if err := r.addCameras(ctx, group); err != nil {
 		return err
 	}
 	retention := r.plan.DrainEnd.Sub(0).Truncate(time.Hour) + retentionMargin
-	if err := r.api.SetRetention(ctx, group, retention); err != nil {
-		return fmt.Errorf("set the retention of group %q: %w", group, err)
+	groups := []string{group}
+	if r.hasOnDemandCameras() {
+		groups = append(groups, r.onDemandGroup)
 	}
-	r.printProgress("set-up: the cameras are in group %q, whose recordings expire after %v", group, retention)
+	for _, name := range groups {
+		if err := r.api.SetRetention(ctx, name, retention); err != nil {
+			return fmt.Errorf("set the retention of group %q: %w", name, err)
+		}
+	}
+	r.printProgress("set-up: the cameras are in the groups %q, whose recordings expire after %v", groups, retention)
 	r.addViewers()
 	r.addConsoles()
 	if err := r.prepareMemory(float64(len(r.plan.Cameras) * heapBytesPerCamera)); err != nil || start.IsZero() {
@@ -134,6 +168,7 @@ func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) erro
 	if time.Now().After(start) {
 		return fmt.Errorf("set-up ended %v after the start time; choose a later one", time.Since(start).Round(time.Millisecond))
 	}
+	r.printProgress("set-up: ready, %v before the start time", time.Until(start).Round(time.Second))
 	clock{media.Now()}.waitUntil(ctx, media.Instant(time.Until(start)))
 	return ctx.Err()
 }
@@ -142,20 +177,36 @@ func (r installedRun) prepareWorkload(ctx context.Context, start time.Time) erro
 func (r installedRun) revokeCameras(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	ids := r.addedCameras
-	if len(ids) == 0 {
-		return
-	}
-	if err := r.api.RevokeCameras(ctx, ids...); err != nil {
-		r.printProgress("the %d cameras of this run may not be revoked: %v", len(ids), err)
+	for ids := range slices.Chunk(r.addedCameras, camerasPerRequest) {
+		if err := r.api.RevokeCameras(ctx, ids...); err != nil {
+			r.printProgress("%d cameras of this run may not be revoked: %v", len(ids), err)
+		}
 	}
 }
 
-// monitorNodes records the scheduled times of the operator's faults. No figure depends on their node.
+// monitorNodes records the scheduled times of the operator's faults.
 func (r installedRun) monitorNodes(context.Context) error {
 	for _, action := range r.plan.Actions {
-		if record := r.nodes[0].record; action.Type.IsNodeFault() {
-			record.Faults = append(record.Faults, history.Fault{Type: string(action.Type), Start: action.Start, End: media.Never})
+		end := getFaultEnd(action, action.Start)
+		if action.Type == scenario.SiteLink {
+			r.history.LinkFaults = append(r.history.LinkFaults, &history.LinkFault{Sites: [2]int(action.Sites), Start: action.Start, End: end})
+		}
+		if !action.Type.IsNodeFault() {
+			continue
+		}
+		fault := history.Fault{Type: string(action.Type), Disk: action.Disk, Start: action.Start, End: end, Recovered: end, IsSiteWide: action.Site != nil}
+		if end != media.Never {
+			fault.Recovered = end.Add(manualRecoveryTime)
+		}
+		indexes := []int{int(action.Node)}
+		if action.Site != nil {
+			indexes = r.listSiteNodes(*action.Site)
+		}
+		if len(indexes) == 0 || indexes[0] < 0 || indexes[0] >= len(r.nodes) {
+			indexes, fault.IsNodeUnknown = []int{0}, true
+		}
+		for _, index := range indexes {
+			r.nodes[index].record.Faults = append(r.nodes[index].record.Faults, fault)
 		}
 	}
 	return nil
@@ -167,33 +218,48 @@ func (r installedRun) runFault(_ context.Context, action plan.Action) error {
 }
 
 func (r installedRun) listRunningNodes(ctx context.Context) (indexes []int) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	isReady := make([]bool, len(r.nodes))
+	var checks sync.WaitGroup
 	for index, n := range r.nodes {
-		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		if r.api.CheckReady(requestContext, n.baseURL) == nil {
+		checks.Go(func() { isReady[index] = r.api.CheckReady(ctx, n.baseURL) == nil })
+	}
+	checks.Wait()
+	for index := range r.nodes {
+		if isReady[index] {
 			indexes = append(indexes, index)
 		}
-		cancel()
 	}
 	return indexes
 }
 
-// recordNodeUsage derives CPU time and RSS from the metrics of each node that has an address of its own.
+// recordNodeUsage derives CPU time and RSS from the metrics of each observed node.
 func (r installedRun) recordNodeUsage() {
 	duration := float64(r.plan.Scenario.Duration)
 	for _, n := range r.nodes {
-		if slices.ContainsFunc(r.nodes, func(other *node) bool { return other != n && other.baseURL == n.baseURL }) {
-			n.samples = nil
+		n.record.CPUTime = interpolateCPUTime(n.samples, 0, duration)
+		isDown := func(fault history.Fault) bool { return fault.Start < r.plan.Measured.End && r.plan.Measured.End <= fault.End }
+		if !slices.ContainsFunc(n.record.Faults, isDown) {
+			n.record.FinalCPUTime = interpolateCPUTime(n.samples, max(duration-history.FinalWindow.Seconds(), 0), duration)
 		}
-		for i := 1; i < len(n.samples); i++ {
-			previous, sample := n.samples[i-1], n.samples[i]
-			cpuSeconds := sample.CPUS
-			if sample.CPUS >= previous.CPUS { // Otherwise the node has restarted.
-				cpuSeconds -= previous.CPUS
-			}
-			if measuredSeconds := min(sample.TimeS, duration) - max(previous.TimeS, 0); measuredSeconds > 0 {
-				n.record.CPUTime += scenario.Seconds(cpuSeconds * measuredSeconds / (sample.TimeS - previous.TimeS)).Duration()
-			}
+		for _, sample := range n.samples {
 			n.record.PeakRSSBytes = max(n.record.PeakRSSBytes, int64(sample.RSSMiB*(1<<20)))
 		}
 	}
+}
+
+// interpolateCPUTime returns the CPU time that samples show from startS to endS.
+func interpolateCPUTime(samples []report.NodeSample, startS, endS float64) (total time.Duration) {
+	for i := 1; i < len(samples); i++ {
+		previous, sample := samples[i-1], samples[i]
+		cpuSeconds := sample.CPUS
+		if sample.CPUS >= previous.CPUS { // Otherwise the node has restarted.
+			cpuSeconds -= previous.CPUS
+		}
+		if overlap := min(sample.TimeS, endS) - max(previous.TimeS, startS); overlap > 0 {
+			total += scenario.Seconds(cpuSeconds * overlap / (sample.TimeS - previous.TimeS)).Duration()
+		}
+	}
+	return total
 }

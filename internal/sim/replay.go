@@ -19,6 +19,8 @@ const (
 	replayIdleTimeout = 30 * time.Second
 	// finalReplayMargin widens the final replay, so that it finds frames with a wrong capture time.
 	finalReplayMargin = time.Hour
+	// minReplayWorkerCount hides the round trips of short replays.
+	minReplayWorkerCount = 8
 )
 
 // runReplayEvent starts one new client for each camera of action. replays receives their records.
@@ -59,11 +61,11 @@ func (r *run) replayAllCameras(ctx context.Context) error {
 	if len(nodes) == 0 {
 		nodes = []int{0} // Every replay fails, and records why.
 	}
-	workerCount := max(runtime.GOMAXPROCS(0), len(nodes))
+	workerCount := max(runtime.GOMAXPROCS(0), len(nodes)/r.share.Count, minReplayWorkerCount)
 	var group errgroup.Group
 	for worker := range workerCount {
 		group.Go(func() error {
-			first := worker % len(nodes)
+			first := (r.share.Index*workerCount + worker) % len(nodes)
 			api, err := client.New(r.getClientConfig(slices.Concat(nodes[first:], nodes[:first])))
 			if err != nil {
 				return err

@@ -15,7 +15,7 @@ import (
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
-const resultVersion = 2
+const resultVersion = 3
 
 // Result is what one load host has checked and measured.
 type Result struct {
@@ -26,9 +26,10 @@ type Result struct {
 	Totals    *check.Totals
 }
 
-func newResult(spec *scenario.Scenario, options InstalledOptions, totals *check.Totals) (*Result, error) {
+// newResult returns a result with no Totals.
+func newResult(spec *scenario.Scenario, options InstalledOptions) (*Result, error) {
 	identity, err := json.Marshal([]any{spec, options.Start.UTC(), options.Share.Count})
-	return &Result{Version: resultVersion, RunDigest: sha256.Sum256(identity), Share: options.Share, Totals: totals}, err
+	return &Result{Version: resultVersion, RunDigest: sha256.Sum256(identity), Share: options.Share}, err
 }
 
 // Encode returns the content of a result file.
@@ -53,7 +54,6 @@ func readResult(path string) (*Result, error) {
 
 // MergeResults returns the report of a run from the result files of all of its shares.
 func MergeResults(paths []string) (*report.Report, error) {
-	totals := check.NewTotals()
 	var results []*Result
 	for _, path := range paths {
 		result, err := readResult(path)
@@ -69,7 +69,30 @@ func MergeResults(paths []string) (*report.Report, error) {
 			return nil, fmt.Errorf("%q repeats share %d", path, result.Share.Index+1)
 		}
 		results = append(results, result)
-		totals.Merge(result.Totals)
 	}
-	return totals.Summarize(), nil
+	slices.SortFunc(results, func(a, b *Result) int { return a.Share.Index - b.Share.Index })
+	return mergeShares(results), nil
+}
+
+// mergeShares reports all shares, and beside them the valid ones alone.
+func mergeShares(results []*Result) *report.Report {
+	totals, validTotals := check.NewTotals(), check.NewTotals()
+	simulator := &totals.Counts.Simulator
+	simulator.InvalidShares = []int{}
+	for _, result := range results {
+		totals.Merge(result.Totals)
+		number := result.Share.Index + 1
+		if result.Totals.Counts.IsValid() {
+			validTotals.Merge(result.Totals)
+		} else {
+			simulator.InvalidShares = append(simulator.InvalidShares, number)
+		}
+		own := result.Totals.Summarize()
+		simulator.Shares = append(simulator.Shares, report.Share{
+			Number: number, Cores: own.Simulator.Cores, LagMs: own.Simulator.LagMs, RefusedPorts: own.Simulator.RefusedPorts, OnTimeRatio: own.Live.OnTimeRatio,
+		})
+	}
+	merged, valid := totals.Summarize(), validTotals.Summarize()
+	merged.ValidShares = &report.ValidShares{Live: valid.Live, Failover: valid.Failover}
+	return merged
 }

@@ -61,6 +61,7 @@ type run struct {
 	progress   io.Writer
 	plan       *plan.Plan
 	history    *history.History
+	share plan.Share
 	clock      clock
 	setupStart time.Time
 	// idleTime is how long the agents stay connected after the drain.
@@ -96,7 +97,7 @@ type run struct {
 }
 
 func newRun(runPlan *plan.Plan, progress io.Writer) *run {
-	r := &run{progress: progress, plan: runPlan, setupStart: time.Now()}
+	r := &run{progress: progress, plan: runPlan, share: plan.Share{Count: 1}, setupStart: time.Now()}
 	r.cameraNamePrefix = "camera-"
 	r.cells, r.site = link.NewCells(runPlan.Scenario), link.NewSite(runPlan.Scenario)
 	r.history = &history.History{
@@ -155,6 +156,7 @@ func (r *run) evaluateHistory() *check.Totals {
 		Cores:         r.ownCPUTime.Seconds() / float64(r.plan.Scenario.Duration),
 		LagMs:         r.summarizeLag(),
 		PeakRSSMiB:    report.ToMiB(peakRSSBytes),
+		RefusedPorts: r.emulator.CountRefusedPorts(),
 		SetupS:        r.history.Origin.Time().Sub(r.setupStart).Seconds(),
 		VerificationS: r.clock.now().Sub(r.history.End).Seconds(),
 	}

@@ -13,6 +13,7 @@ import (
 const timelineInterval = time.Second
 
 // probeTimelines reads a random camera's timeline from a random node each second, from the end of warm-up until ctx ends.
+// The shares of a run take turns.
 func (r *run) probeTimelines(ctx context.Context) error {
 	clients := make([]*client.Client, len(r.nodes))
 	for index := range clients {
@@ -25,8 +26,9 @@ func (r *run) probeTimelines(ctx context.Context) error {
 	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	random := r.plan.Scenario.Seed.Derive("timeline", r.plan.Cameras[0].Index).NewRandom("targets")
-	for next := r.plan.Measured.Start.Add(timelineInterval / 2); r.clock.waitUntil(ctx, next); next = next.Add(timelineInterval) {
+	random := r.plan.Scenario.Seed.Derive("timeline", r.share.Index).NewRandom("targets")
+	first := r.plan.Measured.Start.Add(timelineInterval/2 + time.Duration(r.share.Index)*timelineInterval)
+	for next := first; r.clock.waitUntil(ctx, next); next = next.Add(time.Duration(r.share.Count) * timelineInterval) {
 		camera, node := r.history.Cameras[random.IntN(len(r.history.Cameras))], random.IntN(len(r.nodes))
 		requests.Go(func() { r.readTimeline(ctx, clients[node], node, camera) })
 	}

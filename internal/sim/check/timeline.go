@@ -57,6 +57,9 @@ func (c *cameraChecker) isHeldByAnsweringNode(frame *history.Frame, timeline *hi
 	if frame.Acknowledged >= timeline.Requested {
 		return false
 	}
+	if c.history.LacksHoldings {
+		return c.canOneCopyAnswer(frame, timeline)
+	}
 	var answeringCount, silentCount int
 	for index, node := range c.history.Nodes {
 		isHolder := slices.ContainsFunc(c.camera.Holdings, func(holding history.Holding) bool {
@@ -73,6 +76,22 @@ func (c *cameraChecker) isHeldByAnsweringNode(frame *history.Frame, timeline *hi
 		}
 	}
 	return answeringCount > 0 && silentCount <= 1
+}
+
+// canOneCopyAnswer reports whether the nodes that may not have answered, or lost frame, are too few to hold both of its
+// copies: one node, or nodes of one site of at least three, between the others of which copies are always spread.
+func (c *checker) canOneCopyAnswer(frame *history.Frame, timeline *history.Timeline) bool {
+	sites, silentSites, silentCount := map[int]bool{}, map[int]bool{}, 0
+	for index, node := range c.history.Nodes {
+		sites[node.Site] = true
+		if slices.ContainsFunc(node.Faults, func(fault history.Fault) bool { return fault.IsNodeUnknown && fault.Start <= timeline.Answered }) {
+			return false
+		}
+		if hasLostDisk(node, frame.FirstSent) || !c.isAnswering(index, timeline) {
+			silentSites[node.Site], silentCount = true, silentCount+1
+		}
+	}
+	return silentCount <= 1 || len(silentSites) == 1 && len(sites) >= 3
 }
 
 // hasLostDisk reports whether the node may have lost what it stored from since on.

@@ -65,6 +65,7 @@ type Emulator struct {
 	isUnavailable  []atomic.Bool // By node index.
 
 	resolvedAddresses sync.Map
+	refusedPortCount atomic.Int64
 }
 
 // New returns an emulator with no device.
@@ -93,6 +94,9 @@ func (e *Emulator) ReserveSpoolMemory(size int) error { return e.spoolMemory.res
 func (e *Emulator) SetNodeAvailable(index int, isAvailable bool) {
 	e.isUnavailable[index].Store(!isAvailable)
 }
+
+// CountRefusedPorts returns the number of source ports whose packets were lost because the host had no port or descriptor left.
+func (e *Emulator) CountRefusedPorts() int { return int(e.refusedPortCount.Load()) }
 
 // Run drives the devices until ctx ends, and then returns nil. origin is the reading of media.Now
 // that is instant 0.

@@ -50,7 +50,7 @@ type loop struct {
 	origin   media.Instant
 	network  network
 	cells    []*link.Cell
-	// routeError is the first failure to open a route. It ends the loop.
+	// routeError is the first failure to resolve a node's address. It ends the loop.
 	routeError error
 
 	modems       map[sourceAddress]*modem

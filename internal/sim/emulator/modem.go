@@ -64,7 +64,11 @@ func (m *modem) openRoute(port *sourcePort, namedAddress string) error {
 	}
 	port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), true
 	port.nodePort = loop.emulator.config.NodePorts[node]
-	return loop.network.openAddress(port.address, node)
+	if loop.network.openAddress(port.address, node) != nil {
+		port.hasRoute = false
+		loop.emulator.refusedPortCount.Add(1)
+	}
+	return nil
 }
 
 // sendInCell is separate because its callback costs an allocation.

@@ -28,7 +28,9 @@ func (h *History) ListNodeFaults() (faults []NodeFault) {
 			if index < 0 {
 				index, faults = len(faults), append(faults, NodeFault{Start: fault.Start, Type: fault.Type})
 			}
-			faults[index].Nodes = append(faults[index].Nodes, nodeIndex)
+			if !fault.IsNodeUnknown {
+				faults[index].Nodes = append(faults[index].Nodes, nodeIndex)
+			}
 		}
 	}
 	slices.SortStableFunc(faults, func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) })

@@ -28,6 +28,8 @@ type History struct {
 	LinkFaults  []*LinkFault
 	Alerts      []*Alert
 	Consoles    []*Console
+	// LacksHoldings is set if the nodes' data directories could not be read.
+	LacksHoldings bool
 	// SiteTrafficBytes is what the nodes of different sites sent to each other, or nil if that was not counted.
 	SiteTrafficBytes *int64
 	// BottleneckUtilization is nil unless an event limited the rate of the site's link or of a node's port.
@@ -235,6 +237,8 @@ type Fault struct {
 	Recovered media.Instant
 	// IsSiteWide is set if the event named the node's site.
 	IsSiteWide bool
+	// IsNodeUnknown is set for an operator's fault that may have hit any node. It is listed for node 0.
+	IsNodeUnknown bool
 	// Disk is the scenario's disk option, or empty for a manual fault.
 	Disk string
 	// BytesPerSecond is the rate limit of the node's port, or zero.

@@ -22,7 +22,7 @@ func (r *Report) MergeCounts(other *Report) {
 	for index, node := range other.Nodes { // Each node is observed by one host.
 		if index == len(r.Nodes) {
 			r.Nodes = append(r.Nodes, node)
-		} else if len(node.Samples) > 0 {
+		} else if len(node.Samples)+len(node.Periods) > 0 {
 			r.Nodes[index] = node
 		}
 	}
@@ -45,6 +45,7 @@ func (c *FrameCounts) add(other FrameCounts) {
 
 func (s *Simulator) merge(other Simulator) {
 	s.Cores += other.Cores
+	s.RefusedPorts += other.RefusedPorts
 	s.LagMs = SelectWorse(s.LagMs, other.LagMs)
 	s.PeakRSSMiB = max(s.PeakRSSMiB, other.PeakRSSMiB)
 	s.SetupS = max(s.SetupS, other.SetupS)

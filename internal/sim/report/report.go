@@ -29,6 +29,8 @@ type Report struct {
 	Cost        Cost             `json:"cost"`
 	Time        Time             `json:"time"`
 	Simulator   Simulator        `json:"simulator"`
+	// ValidShares is set by a merge.
+	ValidShares *ValidShares `json:"valid_shares,omitempty"`
 	// Violations has a count for every Violation that is not in Unchecked.
 	Violations map[Violation]int `json:"violations"`
 	Unchecked  []Violation       `json:"unchecked,omitempty"`
@@ -185,6 +187,26 @@ type Simulator struct {
 	PeakRSSMiB    float64      `json:"peak_rss_mib"`
 	SetupS        float64      `json:"setup_s"`
 	VerificationS float64      `json:"verification_s"`
+	// RefusedPorts counts the source ports for which a load host had no port or descriptor left.
+	RefusedPorts int `json:"refused_ports"`
+	// InvalidShares and Shares are set by a merge. Shares count from 1.
+	InvalidShares []int   `json:"invalid_shares,omitzero"`
+	Shares        []Share `json:"shares,omitempty"`
+}
+
+// Share holds the figures by which one load host is judged.
+type Share struct {
+	Number       int          `json:"number"`
+	Cores        float64      `json:"cores"`
+	LagMs        *Percentiles `json:"lag_ms"`
+	RefusedPorts int          `json:"refused_ports"`
+	OnTimeRatio  *float64     `json:"on_time_ratio"`
+}
+
+// ValidShares holds the figures of the load hosts that are not in Simulator.InvalidShares.
+type ValidShares struct {
+	Live     Live     `json:"live"`
+	Failover Failover `json:"failover"`
 }
 
 // Node holds one node's resources over time.
@@ -213,8 +235,10 @@ type NodeSample struct {
 	ReorderPeakMiB *float64 `json:"reorder_peak_mib"`
 }
 
-// IsValid reports whether the simulator kept to its schedule.
-func (r *Report) IsValid() bool { return r.Simulator.LagMs != nil && r.Simulator.LagMs.P99 <= MaxLagMs }
+// IsValid reports whether the simulator kept to its schedule, and had all the ports that it needed.
+func (r *Report) IsValid() bool {
+	return r.Simulator.LagMs != nil && r.Simulator.LagMs.P99 <= MaxLagMs && r.Simulator.RefusedPorts == 0
+}
 
 // Divide returns numerator/denominator, or nil if denominator is 0.
 func Divide[T int | int64 | float64](numerator, denominator T) *float64 {

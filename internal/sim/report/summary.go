@@ -75,7 +75,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		table.addRow("idle camera", "%.2f kbit/s on metered modems", *r.Uplink.IdleKbps)
 	}
 	if r.Cost.CamerasPerCore != nil {
-		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB", r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB)
+		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB; the median node has %.2f cores",
+			r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB, *r.Cost.MedianNodeCores)
 	}
 	if r.Cost.Imbalance != nil {
 		table.addRow("busiest node", "%.2f times the mean, in the last 5 s", *r.Cost.Imbalance)
@@ -89,6 +90,15 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addRow("simulator", "%.2f cores, peak RSS %.0f MiB; set-up %.1f s, verification %.1f s",
 		r.Simulator.Cores, r.Simulator.PeakRSSMiB, r.Simulator.SetupS, r.Simulator.VerificationS)
 	table.addPercentileRow("simulator lag", r.Simulator.LagMs)
+	if r.Simulator.RefusedPorts > 0 {
+		table.addRow("refused ports", "%d", r.Simulator.RefusedPorts)
+	}
+	if len(r.Simulator.InvalidShares) > 0 {
+		table.addRow("invalid shares", "%v", r.Simulator.InvalidShares)
+		table.addOnTimeRow("  on time without them", r.ValidShares.Live)
+		table.addPercentileRow("  delay", r.ValidShares.Live.DelayMs)
+		table.addPercentileRow("  failover peak", r.ValidShares.Failover.PictureAgeMs)
+	}
 	table.addRow("violations", "%d", r.CountViolations())
 	for _, violation := range allViolations {
 		if count := r.Violations[violation]; count > 0 {

@@ -173,6 +173,11 @@ func (s *Scenario) HasEvent(eventType EventType) bool {
 	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Type == eventType })
 }
 
+// HasViewerLinks reports whether any viewer's packets pass a link.
+func (s *Scenario) HasViewerLinks() bool {
+	return slices.ContainsFunc(s.Viewers, func(group ViewerGroup) bool { return group.Link != nil && group.Count > 0 })
+}
+
 // Scale multiplies every count by factor, with a minimum of 1, and the rate of each site_limit. It validates the result.
 func (s *Scenario) Scale(factor float64) error {
 	var checks validator
