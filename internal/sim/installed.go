@@ -3,11 +3,14 @@ package sim
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/fieldcam/client"
@@ -239,7 +242,9 @@ func (r installedRun) recordNodeUsage() {
 	duration := float64(r.plan.Scenario.Duration)
 	for _, n := range r.nodes {
 		n.record.CPUTime = interpolateCPUTime(n.samples, 0, duration)
-		isDown := func(fault history.Fault) bool { return fault.Start < r.plan.Measured.End && r.plan.Measured.End <= fault.End }
+		isDown := func(fault history.Fault) bool {
+			return fault.Start < r.plan.Measured.End && r.plan.Measured.End <= fault.End
+		}
 		if !slices.ContainsFunc(n.record.Faults, isDown) {
 			n.record.FinalCPUTime = interpolateCPUTime(n.samples, max(duration-history.FinalWindow.Seconds(), 0), duration)
 		}

@@ -61,7 +61,7 @@ type run struct {
 	progress   io.Writer
 	plan       *plan.Plan
 	history    *history.History
-	share plan.Share
+	share      plan.Share
 	clock      clock
 	setupStart time.Time
 	// idleTime is how long the agents stay connected after the drain.
@@ -156,7 +156,7 @@ func (r *run) evaluateHistory() *check.Totals {
 		Cores:         r.ownCPUTime.Seconds() / float64(r.plan.Scenario.Duration),
 		LagMs:         r.summarizeLag(),
 		PeakRSSMiB:    report.ToMiB(peakRSSBytes),
-		RefusedPorts: r.emulator.CountRefusedPorts(),
+		RefusedPorts:  r.emulator.CountRefusedPorts(),
 		SetupS:        r.history.Origin.Time().Sub(r.setupStart).Seconds(),
 		VerificationS: r.clock.now().Sub(r.history.End).Seconds(),
 	}

@@ -65,7 +65,7 @@ type Emulator struct {
 	isUnavailable  []atomic.Bool // By node index.
 
 	resolvedAddresses sync.Map
-	refusedPortCount atomic.Int64
+	refusedPortCount  atomic.Int64
 }
 
 // New returns an emulator with no device.

@@ -1,16 +1,11 @@
 package emulator
 
 import (
-	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 
-	"golang.org/x/sys/unix"
-
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
-	"example.com/fieldcam/internal/media"
 )
 
 // network carries one loop's datagrams. The local address of each endpoint is a sourceAddress.

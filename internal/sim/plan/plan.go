@@ -76,7 +76,9 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 	action := Action{Event: event, Start: p.Measured.Start.Add(event.At.Duration())}
 	candidates := p.shuffleCameras(event.Group, random)
 	switch event.Type {
-	default:
+	case scenario.SiteLimit: // It is part of link.Site.
+	case scenario.NodeKill, scenario.NodeStop, scenario.NodePause, scenario.NodePartition, scenario.NodeDegrade, scenario.NodeAdd,
+		scenario.SiteLink, scenario.ArchiveOutage:
 		p.Actions = append(p.Actions, action)
 	case scenario.Alert:
 		for _, index := range limitCount(candidates, event.Count) {
