@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -120,7 +121,8 @@ func (s *Sender) buildKeepalive(now media.Instant, buffer []byte) (wire.Packet, 
 		} else if p.oldestDeparture != media.Never {
 			interval = wire.HeartbeatInterval
 		}
-		if dueAt := p.lastPacketAt.Add(interval); now < dueAt {
+		hasNewPort := p.isStalled && p.lastProbeAt == estimate.DistantPast
+		if dueAt := p.lastPacketAt.Add(interval); now < dueAt && !hasNewPort {
 			s.lowerDeadline(dueAt.Add(probeTimerSlack))
 			continue
 		}

@@ -171,7 +171,7 @@ func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, 
 	case wire.TypeWelcome:
 		c.handleWelcome(now, path, port, header.Session, datagram)
 	case wire.TypeReset:
-		c.acceptWake(path, port, header)
+		c.acceptWake(now, path, port, datagram)
 		c.handleReset(now, path, port, datagram)
 	case wire.TypeRouteReply:
 		c.handleRouteReply(now, path, header)

@@ -33,6 +33,14 @@ type heartbeatState struct {
 	// unconfirmedAt is the earliest sending time of a status that the owner must answer before heartbeats replace it.
 	unconfirmedAt   media.Instant
 	nextKeepaliveAt media.Instant
+	keepaliveTarget keepaliveTarget
+}
+
+// keepaliveTarget is what the replica learns from a keepalive.
+type keepaliveTarget struct {
+	path    wire.PathID
+	address string
+	session wire.SessionID
 }
 
 func summarizeStatus(status *wire.AgentStatus) statusSummary {
@@ -99,21 +107,26 @@ func (c *Core) sendHeartbeat(now media.Instant, status *wire.AgentStatus) (isSen
 // buildReplicaKeepalive keeps a NAT mapping from the path of the heartbeats to the replica, which is in another failure domain than
 // the owner. After a takeover the replica wakes a watched camera through it. It does not answer the keepalive.
 func (c *Core) buildReplicaKeepalive(now media.Instant, buffer []byte) (Datagram, bool) {
-	if now < c.heartbeat.nextKeepaliveAt {
-		return Datagram{}, false
-	}
-	addresses := c.spool.Metadata().Addresses
+	h, addresses := &c.heartbeat, c.spool.Metadata().Addresses
 	path, isUsable := c.sender.GetPrimaryPath()
-	if !isUsable || len(addresses) < 2 {
+	// Over TLS a second connection would cost more than the heartbeats.
+	if !isUsable || len(addresses) < 2 || c.GetRoute(int(path)).GetTransport() == wire.TransportTLS {
 		return Datagram{}, false
 	}
-	c.heartbeat.nextKeepaliveAt = now.Add(bond.KeepaliveInterval)
+	target := keepaliveTarget{path, addresses[1], c.session.ID()}
+	if target == h.keepaliveTarget && now < h.nextKeepaliveAt {
+		return Datagram{}, false
+	}
+	if h.nextKeepaliveAt = now.Add(bond.KeepaliveInterval); target != h.keepaliveTarget { // The replica needs two.
+		h.keepaliveTarget, h.nextKeepaliveAt = target, now.Add(wire.HeartbeatInterval)
+	}
 	return c.routeToAddress(now, int(path), addresses[1], wire.AppendOwnerQuery(buffer[:0], c.key.Camera, c.session.ID(), path)), true
 }
 
 // acceptWake lets the handshake that a Reset starts leave from the port that received it, since the edge of the others may be dead.
-func (c *Core) acceptWake(path int, port bond.PortIndex, reset wire.Header) {
-	if c.session != nil && reset.Session == c.session.ID() && c.sender.IsIdle() && c.paths[path].isUp {
-		c.sender.TryPort(wire.PathID(path), port)
+func (c *Core) acceptWake(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
+	reset, err := wire.ParseReset(datagram)
+	if err == nil && reset.Reason == wire.ResetUnknownSession && c.session != nil && reset.Session == c.session.ID() && c.sender.IsIdle() && c.paths[path].isUp {
+		c.sender.MovePort(now, wire.PathID(path), port)
 	}
 }

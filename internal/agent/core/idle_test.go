@@ -161,3 +161,24 @@ func TestBacklogGoesOverAnUnmeteredLinkOnly(t *testing.T) {
 	assert.Less(t, 8*(totals[0]+totals[1])/30, 3000)
 	assert.True(t, f.owner.Status.Connected)
 }
+
+func TestResetOnTheReplicasMappingStartsAHandshakeThere(t *testing.T) {
+	f := newOnDemandFixture(t)
+	f.startIdleRun()
+	var keepalives []Datagram
+	f.isRelayed = func(datagram Datagram) bool {
+		keepalives = append(keepalives, datagram)
+		return true
+	}
+	f.advanceTime(4 * bond.KeepaliveInterval)
+	require.InDelta(t, 4, len(keepalives), 1)
+	last := keepalives[len(keepalives)-1]
+	require.Equal(t, "b:1", last.Address)
+
+	f.deadAddresses = []string{"a:1", "c:1"}
+	f.owner.RestartNodes()
+	f.setDemand(media.DemandWatched)
+	header := wire.Header{Path: wire.PathID(last.Path), Session: f.core.session.ID(), Camera: f.owner.Key.Camera}
+	f.sendDatagram(false, last.Path, last.Port, wire.AppendReset(nil, header, wire.ResetUnknownSession, 0))
+	f.advanceUntil(700*time.Millisecond, f.isLive)
+}

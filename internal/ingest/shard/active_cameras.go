@@ -27,7 +27,11 @@ func (g *Group) ReviewCameras(cameras []media.CameraID) {
 
 func (s *Shard) handleReviews(in *input) {
 	for _, id := range in.reviews {
-		if e := s.entries.Get(id); e != nil && e.camera != nil {
+		e := s.entries.Get(id)
+		if e == nil {
+			continue
+		}
+		if s.wakeAfterTakeover(e); e.camera != nil {
 			e.camera.activate()
 			e.camera.applyPolicy()
 			e.camera.refreshDirective()

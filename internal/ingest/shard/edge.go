@@ -53,6 +53,8 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
+		} else {
+			s.noteKeepalive(e, &d)
 		}
 	case isUnfitEdge && header.Type == wire.TypeData && kind == mesh.KindUrgentUplink:
 		// This node's acks since the partition, or its late ones, have postponed the agent's timeout.

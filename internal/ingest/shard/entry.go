@@ -17,6 +17,8 @@ type entry struct {
 	record          *record.Record
 	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
 	camera *camera
+	// wakeRoute is nil unless the camera has been idle while this node was its replica.
+	wakeRoute *wakeRoute
 	// nextPairCheckAt paces checkPair, and nextAnnouncementAt paces informEdge.
 	nextPairCheckAt, nextAnnouncementAt media.Instant
 	// agentEpoch is the highest epoch in the last authentic Hello.
@@ -71,6 +73,7 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 	if e.camera != nil {
 		e.camera.activate()
 	}
+	s.wakeAfterTakeover(e)
 	s.replicator.ApplyRecord(s.now, update.Record)
 	if update.IsSealed {
 		s.replicator.Seal(update.Camera)
