@@ -46,6 +46,10 @@ func (s *Server) describeBottleneck(shortage controller.Shortage, role auth.Role
 		return "a crowded cell"
 	case shortage.Kind == controller.KindCarrier:
 		return fmt.Sprintf("the link from the carrier with addresses %s", shortage.Addresses)
+	case shortage.Kind == controller.KindSite:
+		return "the internet link of site " + shortage.Sites[0]
+	case shortage.Kind == controller.KindSiteLink:
+		return fmt.Sprintf("the link between sites %s and %s", shortage.Sites[0], shortage.Sites[1])
 	case shortage.Kind == controller.KindNode:
 		name := fmt.Sprint(shortage.Node)
 		for _, node := range s.Nodes.List() {

@@ -5,6 +5,7 @@ import "example.com/fieldcam/internal/shortage"
 func (n *node) buildShortage() error {
 	n.shortage = shortage.New(shortage.Config{
 		Mesh:        n.mesh,
+		ListNodes:   n.cluster.Nodes().List,
 		TakeCameras: n.ingest.TakeObservations,
 		TakeFeeds:   n.hub.TakeObservations,
 		SendNotice:  n.ingest.SendNotice,

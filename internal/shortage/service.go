@@ -1,7 +1,7 @@
 // Package shortage runs a node's controller.Controller: it gives it the measurements of ingest and fan-out, exchanges
 // its reports over the mesh, and sends its limits to the cameras.
 //
-// Run is the package's only goroutine. It imports media, wire, mesh and controller.
+// Run is the package's only goroutine. It imports media, wire, control, mesh and controller.
 package shortage
 
 import (
@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
@@ -28,6 +29,8 @@ const maxQueuedBytes = 4 << 20
 // Config configures a Service. Every field is required.
 type Config struct {
 	Mesh *mesh.Mesh
+	// ListNodes returns the node table, sorted by ID.
+	ListNodes func() []control.NodeInfo
 	// TakeCameras and TakeFeeds append the measurements since their previous call.
 	TakeCameras func([]controller.Camera) (cameras []controller.Camera, pollInterval time.Duration)
 	TakeFeeds   func([]controller.Feed) []controller.Feed
@@ -101,8 +104,15 @@ func (s *Service) handleMessages() {
 	queued := s.queued
 	s.queued, s.queuedBytes = nil, 0
 	s.mutex.Unlock()
+	nodes := s.config.ListNodes()
 	for _, message := range queued {
-		if err := s.controller.HandleMessage(media.Now(), controller.NodeID(message.from), message.data); err != nil {
+		var err error
+		if subcluster := findSubcluster(nodes, message.from); subcluster == findSubcluster(nodes, mesh.NodeID(s.self)) {
+			err = s.controller.HandleMessage(media.Now(), controller.NodeID(message.from), message.data)
+		} else {
+			err = s.controller.HandleTotals(media.Now(), controller.SubclusterID(subcluster), message.data)
+		}
+		if err != nil {
 			s.config.Logger.Warn("dropped a malformed message", "node", message.from, "error", err)
 		}
 	}
@@ -114,17 +124,13 @@ func (s *Service) updateLimits() {
 	s.cameras, s.feeds = cameras, s.config.TakeFeeds(s.feeds[:0])
 	clusterTime, _ := s.config.Mesh.ClusterTime()
 	now := media.Now()
+	nodes := s.config.ListNodes()
+	s.controller.SetTopology(s.buildTopology(nodes))
 	effects := s.controller.Update(now, clusterTime, now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}
-	for _, message := range effects.Messages {
-		for _, peer := range s.config.Mesh.Peers() {
-			{
-				s.config.Mesh.Send(peer.Member.Node, mesh.KindShortageReport, message)
-			}
-		}
-	}
+	s.sendMessages(effects, nodes)
 	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))
 	shortages := s.controller.ListShortages()
 	if previous := s.shortages.Swap(&shortages); len(*previous) != len(shortages) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"example.com/fieldcam/internal/bond/receiver"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
@@ -27,6 +28,7 @@ func TestLongPollIntervalAloneLimitsCameras(t *testing.T) {
 		limits := map[media.CameraID]*wire.RateLimit{}
 		service := New(Config{
 			Mesh:        meshtest.New(t, 1).Meshes[0],
+			ListNodes:   func() []control.NodeInfo { return []control.NodeInfo{{ID: 1}} },
 			TakeCameras: func([]controller.Camera) ([]controller.Camera, time.Duration) { return cameras, pollInterval },
 			TakeFeeds:   func(feeds []controller.Feed) []controller.Feed { return feeds },
 			SendNotice:  func(camera media.CameraID, notice wire.Notice) { limits[camera] = notice.RateLimit },

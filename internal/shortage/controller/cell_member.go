@@ -29,7 +29,7 @@ type member struct {
 
 func (m *member) update(now media.Instant, report cellReport) {
 	m.cellReport = report
-	m.hasLackedCapacity = m.hasLackedCapacity || report.lacksCapacity
+	m.hasLackedCapacity = m.hasLackedCapacity || report.LacksCapacity
 	m.lowest, m.ceiling = min(m.lowest, m.capacity()), max(m.ceiling, m.capacity())
 	m.peak = max(peakDecay*m.peak, m.capacity())
 	if now.Sub(m.joinedAt) < reportDelay-cellInterval {

@@ -28,8 +28,8 @@ type cellReport struct {
 	// HasBacklog says that more than minBacklog of footage has no durable ack.
 	HasBacklog                bool
 	CaptureKbps, CapacityKbps uint32
-	// lacksCapacity is set by the controller if a shortage is deep, or has lasted for two reports.
-	lacksCapacity bool
+	// LacksCapacity is set by the first controller that adds the report, if a shortage is deep, or has lasted for two reports.
+	LacksCapacity bool
 }
 
 // newCellReport returns false for a camera that has no part in any zone: one with no current GPS fix, with an

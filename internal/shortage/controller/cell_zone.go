@@ -88,7 +88,7 @@ func (z *zone) updateMembers(now media.Instant, reports []cellReport) {
 	z.members = z.members[:0]
 	for _, report := range reports {
 		m := previous[report.Camera]
-		if m == nil && (report.IsWatched || report.lacksCapacity) {
+		if m == nil && (report.IsWatched || report.LacksCapacity) {
 			m = &member{joinedAt: now, lowest: math.Inf(1), ceiling: math.Inf(1)}
 		}
 		if m != nil {

@@ -100,14 +100,14 @@ func (c *cells) isBackingOff(now media.Instant, report cellReport) bool {
 // allowsTrial reports whether watched is a watched camera outside any zone that lacks capacity, and most of the
 // cameras that a trial around it would limit are not backing off.
 func (c *cells) allowsTrial(now media.Instant, watched cellReport, unassigned []cellReport) bool {
-	if !watched.IsWatched || !watched.lacksCapacity || c.isBackingOff(now, watched) ||
+	if !watched.IsWatched || !watched.LacksCapacity || c.isBackingOff(now, watched) ||
 		slices.ContainsFunc(c.zones, func(z *zone) bool { return watched.isNear(z.center) }) {
 		return false
 	}
 	balance := 0
 	for _, report := range unassigned {
 		switch {
-		case report.IsWatched || !report.lacksCapacity || !report.isNear(watched.position()):
+		case report.IsWatched || !report.LacksCapacity || !report.isNear(watched.position()):
 		case c.isBackingOff(now, report):
 			balance--
 		default:
@@ -123,7 +123,7 @@ func (c *cells) addReports(now media.Instant, reports []cellReport) {
 		// A camera's first estimate is often far too low.
 		previous, hasPrevious := c.reports[report.Camera]
 		isDeep := hasPrevious && report.CapacityKbps < report.CaptureKbps/2
-		report.lacksCapacity = report.isBelowCaptureRate() && (previous.isBelowCaptureRate() || isDeep)
+		report.LacksCapacity = report.isBelowCaptureRate() && (report.LacksCapacity || previous.isBelowCaptureRate() || isDeep)
 		c.reports[report.Camera] = datedReport{report, now}
 	}
 }

@@ -16,7 +16,9 @@ const Interval = 200 * time.Millisecond
 
 // Controller decides the rate limits of one node's cameras.
 type Controller struct {
-	self        NodeID
+	viewpoint
+	isDelegate  bool
+	outside     outsideState
 	scopes      map[Scope]*scopeState
 	cells       *cells
 	reports     map[NodeID]*report
@@ -27,8 +29,10 @@ type Controller struct {
 
 // Effects is the result of an update.
 type Effects struct {
-	// Messages go to HandleMessage on every other node.
+	// Messages go to HandleMessage on every other node of the subcluster.
 	Messages [][]byte
+	// Totals, unless nil, goes to HandleTotals on every node of the other subclusters.
+	Totals []byte
 	// Limits go to the cameras. A zero limit lifts the previous one.
 	Limits map[media.CameraID]wire.RateLimit
 }
@@ -53,7 +57,10 @@ func (s Shortage) IsOnNode(node NodeID) bool {
 
 // New returns the controller of node self, which limits no camera.
 func New(now media.Instant, self NodeID) *Controller {
-	return &Controller{self: self, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now}
+	return &Controller{
+		viewpoint: viewpoint{self: self}, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now,
+		outside: outsideState{reports: map[SubclusterID]*report{}, viewerCounts: map[SubclusterID]*report{}},
+	}
 }
 
 // Update takes this node's measurements since the previous call, and keeps no reference to them. shardWait is
@@ -62,6 +69,7 @@ func (c *Controller) Update(
 	now media.Instant, clusterTime media.Timestamp, shardWait time.Duration, cameras []Camera, feeds []Feed,
 ) (effects Effects) {
 	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
+	c.outside.expireReports(now)
 	c.collectEvidence(shardWait, cameras, feeds)
 	own := c.buildReport(now, cameras, feeds)
 	if c.reports[c.self] = own; len(own.Summaries)+len(own.ViewerCounts) > 0 {
@@ -71,6 +79,9 @@ func (c *Controller) Update(
 	if c.updateCount++; c.updateCount%int(cellInterval/Interval) == 0 {
 		c.updateCells(now, clusterTime, cameras, &effects)
 	}
+	if c.isDelegate {
+		effects.Totals = c.buildTotals(now)
+	}
 	effects.Limits, c.updatedAt = c.selectDueLimits(cameras), now
 	return effects
 }
@@ -78,25 +89,6 @@ func (c *Controller) Update(
 func (e *Effects) addMessage(value any) {
 	message, _ := cbor.Marshal(value) // Every field has an encoding.
 	e.Messages = append(e.Messages, message)
-}
-
-// updateScopes gives a congestion to the widest scope that shows it, since it also shows in all narrower ones.
-func (c *Controller) updateScopes(now media.Instant) {
-	everything := c.getScope(Scope{})
-	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
-		state, merged := c.scopes[scope], c.mergeReports(scope)
-		switch isExplained := state != everything && everything.congestedCount > 0; {
-		case isExplained && everything.isLimiting:
-			state.regulator = regulator{tolerated: state.tolerated}
-		case state.isLimiting:
-			state.adjustLimits(now, merged)
-		case state.detectShortage(scope, merged, &state.own) && !isExplained:
-			state.startLimits(now, merged)
-		}
-		for index, value := range everything.tolerated {
-			state.tolerated[index] = max(state.tolerated[index], value)
-		}
-	}
 }
 
 func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp, cameras []Camera, effects *Effects) {
@@ -109,7 +101,7 @@ func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp,
 	if len(reports) > 0 {
 		effects.addMessage(reports)
 	}
-	c.cells.addReports(now, reports)
+	c.addLocalCells(now, reports)
 	c.cells.updateLimits(now, c.rankWatchedCameras())
 }
 

@@ -303,14 +303,6 @@ func TestLimitsEndUnderIntermittentRadioLoss(t *testing.T) {
 	assert.Empty(t, c.controllers[0].ListShortages())
 }
 
-func TestOnlyCellReportsAreCellMessages(t *testing.T) {
-	var effects Effects
-	effects.addMessage(make([]cellReport, 300))
-	effects.addMessage(&report{})
-	assert.True(t, IsCellMessage(effects.Messages[0]))
-	assert.False(t, IsCellMessage(effects.Messages[1]))
-}
-
 // BenchmarkUpdate is one node of three with 10,000 cameras, whose scattered addresses are all congested.
 func BenchmarkUpdate(b *testing.B) {
 	cameras := make([]Camera, 10_000/3)
@@ -344,9 +336,11 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		own := New(0, 1)
+		own.SetTopology(Topology{Sites: map[NodeID]string{1: "a", 2: "b", 3: "b"}, IsDelegate: true})
 		for index := range 40 {
 			now := media.Instant(time.Duration(index) * Interval)
 			_ = own.HandleMessage(now, 2, [][]byte{first, second, second, first}[index/10])
+			_ = own.HandleTotals(now, 1, [][]byte{second, first}[index/20])
 			for _, limit := range own.Update(now, 0, 0, []Camera{buildCamera(2)}, nil).Limits {
 				require.True(t, limit == wire.RateLimit{} || min(limit.Kbps, limit.UrgentKbps) >= minLimitKbps, "limit %v", limit)
 			}

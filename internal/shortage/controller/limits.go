@@ -53,7 +53,7 @@ func (c *Controller) computeLimit(camera *Camera, scopes []Scope, ranks map[medi
 	}
 	rank, hasViewers := ranks[camera.ID]
 	for _, scope := range scopes {
-		if !scope.includes(c.self, camera) {
+		if !c.includes(scope, camera) {
 			continue
 		}
 		state := c.scopes[scope]
@@ -73,7 +73,7 @@ func (c *Controller) computeLimit(camera *Camera, scopes []Scope, ranks map[medi
 // findExemptPaths returns the paths of other carriers. A path's edge changes too often for it to be exempt from a node's limit.
 func (c *Controller) findExemptPaths(scope Scope, camera *Camera) (mask uint8) {
 	for index := range camera.Paths {
-		if path := &camera.Paths[index]; scope.Kind == KindCarrier && !scope.carries(c.self, camera, path) {
+		if path := &camera.Paths[index]; scope.Kind == KindCarrier && !c.carries(scope, camera, path) {
 			mask |= 1 << path.ID
 		}
 	}
@@ -82,18 +82,23 @@ func (c *Controller) findExemptPaths(scope Scope, camera *Camera) (mask uint8) {
 
 // rankWatchedCameras gives each camera with a viewer a rank in [0, 1), the least watched first.
 func (c *Controller) rankWatchedCameras() map[media.CameraID]float64 {
-	counts := map[media.CameraID]int{}
-	for _, r := range c.reports {
-		for camera, count := range r.ViewerCounts {
-			counts[camera] += int(count)
-		}
-	}
+	counts := sumViewerCounts(slices.AppendSeq(slices.Collect(maps.Values(c.reports)), maps.Values(c.outside.viewerCounts)))
 	ranks := make(map[media.CameraID]float64, len(counts))
-	compareCounts := func(a, b media.CameraID) int { return cmp.Or(counts[a]-counts[b], cmp.Compare(a, b)) }
+	compareCounts := func(a, b media.CameraID) int { return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a, b)) }
 	for index, camera := range slices.SortedFunc(maps.Keys(counts), compareCounts) {
 		ranks[camera] = float64(index) / float64(len(counts))
 	}
 	return ranks
+}
+
+func sumViewerCounts(reports []*report) map[media.CameraID]uint32 {
+	counts := map[media.CameraID]uint32{}
+	for _, r := range reports {
+		for camera, count := range r.ViewerCounts {
+			counts[camera] += count
+		}
+	}
+	return counts
 }
 
 func differsMuch(a, b wire.RateLimit) bool {

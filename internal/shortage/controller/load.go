@@ -24,11 +24,11 @@ type load struct {
 	ShortCount uint32 `cbor:"19,keyasint,omitempty"`
 }
 
-func (l *load) addCamera(scope Scope, self NodeID, camera *Camera) {
+func (l *load) addCamera(scope Scope, owner viewpoint, camera *Camera) {
 	status, isWatched := &camera.Status, camera.Demand.Has(media.DemandWatched)
 	var totalBytes, governedBytes, pathCount int
 	for index := range camera.Paths {
-		if path := &camera.Paths[index]; scope.carries(self, camera, path) {
+		if path := &camera.Paths[index]; owner.carries(scope, camera, path) {
 			pathCount++
 			totalBytes += path.LinkBytes
 			if governedBytes += path.BackfillBytes; !isWatched {
@@ -36,7 +36,7 @@ func (l *load) addCamera(scope Scope, self NodeID, camera *Camera) {
 			}
 		}
 	}
-	if pathCount == 0 && !scope.includes(self, camera) {
+	if pathCount == 0 && !owner.includes(scope, camera) {
 		return
 	}
 	toKbps := func(byteCount int) uint32 {

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -54,6 +53,10 @@ type Kind uint8
 // The kinds of scope, widest first.
 const (
 	KindEverything Kind = iota
+	// KindSite is the paths that enter the cluster at one site.
+	KindSite
+	// KindSiteLink is the cameras whose owner is at one end of the link between two sites, and whose replica or edge is at the other.
+	KindSiteLink
 	// KindNode is the cameras whose owner, replica or edge is one node.
 	KindNode
 	// KindCarrier is the paths from one block of addresses.
@@ -67,10 +70,8 @@ type Scope struct {
 	Kind      Kind         `cbor:"1,keyasint,omitempty"`
 	Node      NodeID       `cbor:"2,keyasint,omitempty"`
 	Addresses netip.Prefix `cbor:"3,keyasint,omitzero"`
-}
-
-func compareScopes(a, b Scope) int {
-	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Node, b.Node), a.Addresses.Compare(b.Addresses))
+	// Sites has the name of a KindSite first, or those of a KindSiteLink in ascending order.
+	Sites [2]string `cbor:"4,keyasint,omitzero"`
 }
 
 func (p *Path) findCarrier() Scope {
@@ -79,28 +80,4 @@ func (p *Path) findCarrier() Scope {
 		bitCount = carrierBitsIPv4
 	}
 	return Scope{Kind: KindCarrier, Addresses: netip.PrefixFrom(source, bitCount).Masked()}
-}
-
-// carries reports whether the bytes of one of camera's paths load the scope. self is the camera's owner.
-func (s Scope) carries(self NodeID, camera *Camera, path *Path) bool {
-	switch s.Kind {
-	case KindNode:
-		return s.Node == self || s.Node == camera.Replica || s.Node == path.Edge
-	case KindCarrier:
-		return s.Addresses.Contains(path.Source.Unmap())
-	default:
-		return true
-	}
-}
-
-func (s Scope) includes(self NodeID, camera *Camera) bool {
-	if len(camera.Paths) == 0 {
-		return s.carries(self, camera, &Path{})
-	}
-	for index := range camera.Paths {
-		if s.carries(self, camera, &camera.Paths[index]) {
-			return true
-		}
-	}
-	return false
 }

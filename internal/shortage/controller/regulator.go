@@ -75,7 +75,7 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 		current = signal{lossIndex: current[lossIndex]}
 	}
 	// The nodes' intervals overlap, so one brief event shows in two merged summaries, but in one of this node's own.
-	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(r.tolerated)
+	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(1, r.tolerated)
 	// Loss falls a little as senders back off, while the queue stays full. Until it is full it grows, unlike a longer route.
 	delay := max(s.UplinkDelays.findSharedDelay(minSampleCount), s.FeedDelays.findSharedDelay(minSampleCount))
 	isQueueing := max(current[lossIndex], current[shardWaitIndex]) > max(1, r.level/steadyFactor) || delay > r.delay+r.delay/minGrowthDivisor

@@ -34,14 +34,15 @@ type summary struct {
 	Scope Scope `cbor:"21,keyasint"`
 	// NeedsReports asks every node to report this scope.
 	NeedsReports bool `cbor:"22,keyasint,omitempty"`
+	IsLimiting   bool `cbor:"23,keyasint,omitempty"`
 }
 
-// report is the message of a node about the scopes that may be short. It is a CBOR map. The only other message is
+// report is the message of a node to its subcluster about the scopes that may be short. It is a CBOR map. The only other one is
 // a CBOR array of cellReport.
 type report struct {
 	Summaries []summary `cbor:"1,keyasint"`
 	// ViewerCounts has the maximum for a camera with an open alert, which therefore keeps its full rate longest.
-	ViewerCounts map[media.CameraID]uint16 `cbor:"2,keyasint,omitempty"`
+	ViewerCounts map[media.CameraID]uint32 `cbor:"2,keyasint,omitempty"`
 	receivedAt   media.Instant
 }
 
@@ -52,14 +53,15 @@ type scopeState struct {
 	// gapRatio, in gaps per packet, is a moving average over gapSampleCount intervals with no limits.
 	gapRatio       float64
 	gapSampleCount int
-	reportUntil    media.Instant
+	// reportUntil ends the reports to the subcluster, and totalUntil the delegate's totals.
+	reportUntil, totalUntil media.Instant
 }
 
-// HandleMessage takes a message that the Update of another node returned.
+// HandleMessage takes a message that the Update of another node of this subcluster returned.
 func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byte) error {
 	var cellReports []cellReport
 	if cbor.Unmarshal(message, &cellReports) == nil {
-		c.cells.addReports(now, cellReports)
+		c.addLocalCells(now, cellReports)
 		return nil
 	}
 	received := &report{receivedAt: now}
@@ -73,12 +75,6 @@ func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byt
 		}
 	}
 	return nil
-}
-
-// IsCellMessage reports whether message is a CBOR array, the only form that nodes of commit 8e56d09 can parse.
-func IsCellMessage(message []byte) bool {
-	const majorTypeShift, majorTypeArray = 5, 4
-	return len(message) > 0 && message[0]>>majorTypeShift == majorTypeArray
 }
 
 // getScope returns a state that is not kept for a carrier beyond maxScopeCount.
@@ -118,23 +114,40 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 			everything.addPath(path, maxGapCount)
 			c.getScope(Scope{Kind: KindNode, Node: path.Edge}).own.addPath(path, maxGapCount)
 			c.getScope(path.findCarrier()).own.addPath(path, maxGapCount)
-		}
-	}
-	for _, feed := range feeds {
-		if feed.HasDelay && feed.IsWatched {
-			everything.FeedDelays.addDelay(feed.Delay)
-		}
-	}
-	if len(everything.FeedDelays) < minSampleCount {
-		for _, feed := range feeds {
-			if feed.HasDelay && !feed.IsWatched {
-				everything.FeedDelays.addDelay(feed.Delay - batchingAllowance)
+			if site, exists := c.findSite(path.Edge); exists {
+				c.getScope(site).own.addPath(path, maxGapCount)
 			}
 		}
 	}
+	c.collectFeedDelays(everything, cameras, feeds)
 	everything.ShardWaits.addDelay(shardWait)
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
 	self.FeedDelays, self.ShardWaits = everything.FeedDelays, everything.ShardWaits
+}
+
+// collectFeedDelays takes the unwatched feeds too, if the watched ones are too few. The feed of a camera that this node owns
+// has waited for its replica, so it is also a sample of the link to that site.
+func (c *Controller) collectFeedDelays(everything *evidence, cameras []Camera, feeds []Feed) {
+	links := map[media.CameraID]*evidence{}
+	for index := range cameras {
+		if link, exists := c.findSiteLink(cameras[index].Replica); exists {
+			links[cameras[index].ID] = &c.getScope(link).own
+		}
+	}
+	addDelays := func(isWatched bool, allowance time.Duration) {
+		for _, feed := range feeds {
+			if !feed.HasDelay || feed.IsWatched != isWatched {
+				continue
+			}
+			everything.FeedDelays.addDelay(feed.Delay - allowance)
+			if link := links[feed.Camera]; link != nil {
+				link.FeedDelays.addDelay(feed.Delay - allowance)
+			}
+		}
+	}
+	if addDelays(true, 0); len(everything.FeedDelays) < minSampleCount {
+		addDelays(false, batchingAllowance)
+	}
 }
 
 func (s *scopeState) updateUsualLoss() {
@@ -166,7 +179,8 @@ func (c *Controller) attributeLoss() {
 			continue
 		}
 		for scope, state := range c.scopes {
-			if scope.Kind != kind && !state.isLimiting {
+			// Only the merged reports can tell the loss of a site from that of one of its nodes.
+			if scope.Kind != kind && !state.isLimiting && (kind != KindNode || scope.Kind != KindSite) {
 				state.own.GapCount = state.own.ExpectedGapCount
 			}
 		}
@@ -177,19 +191,19 @@ func (c *Controller) attributeLoss() {
 // buildReport has no summary while no node sees congestion, and then needs no message.
 func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Feed) *report {
 	c.attributeLoss()
-	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint16{}}
+	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint32{}}
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		state := c.scopes[scope]
-		s := summary{Scope: scope, evidence: state.own}
-		if s.NeedsReports = state.isLimiting || state.own.isSuspect(state.tolerated); s.NeedsReports {
+		s := summary{Scope: scope, evidence: state.own, IsLimiting: state.isLimiting}
+		if s.NeedsReports = state.isLimiting || state.own.isSuspect(1, state.tolerated); s.NeedsReports {
 			state.reportUntil = now.Add(reportingDuration)
 		}
 		if now < state.reportUntil {
 			for index := range cameras {
-				s.addCamera(scope, c.self, &cameras[index])
+				s.addCamera(scope, c.viewpoint, &cameras[index])
 			}
 			own.Summaries = append(own.Summaries, s)
-		} else if state.own.PathCount == 0 {
+		} else if state.own.PathCount == 0 && (scope.Kind != KindSiteLink || len(state.own.FeedDelays) == 0) {
 			delete(c.scopes, scope)
 		}
 	}
@@ -198,22 +212,59 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 			feed.ViewerCount = math.MaxUint16
 		}
 		if feed.ViewerCount > 0 && len(own.Summaries)+len(c.cells.zones) > 0 {
-			own.ViewerCounts[feed.Camera] = uint16(min(feed.ViewerCount, math.MaxUint16))
+			own.ViewerCounts[feed.Camera] = uint32(min(feed.ViewerCount, math.MaxUint16))
 		}
 	}
 	return own
 }
 
-// mergeReports returns the state of scope on all nodes.
+// mergeReports returns the state of scope on all nodes of all subclusters.
+//
+// Totals are up to an Interval older than reports, so their delays would hide the growth of a queue. A subcluster that
+// sees the congestion too therefore adds its delays only if this one has too few.
 func (c *Controller) mergeReports(scope Scope) *summary {
-	var merged summary
+	merged := c.mergeLocalReports(scope)
+	if scope.Kind == KindNode && merged.CameraCount == 0 { // This subcluster has nothing to limit there.
+		return merged
+	}
+	localCounts := [...]int{len(merged.UplinkDelays), len(merged.FeedDelays)}
+	for _, r := range c.outside.reports {
+		part, exists := r.findSummary(scope)
+		if !exists {
+			continue
+		}
+		if part.NeedsReports && localCounts[0] >= minStartSampleCount {
+			part.UplinkDelays = nil
+		}
+		if part.NeedsReports && localCounts[1] >= minStartSampleCount {
+			part.FeedDelays = nil
+		}
+		merged.addSummary(&part)
+	}
+	return merged
+}
+
+func (c *Controller) mergeLocalReports(scope Scope) *summary {
+	merged := &summary{Scope: scope}
 	for _, r := range c.reports {
-		for index := range r.Summaries {
-			if part := &r.Summaries[index]; part.Scope == scope {
-				merged.addEvidence(&part.evidence)
-				merged.addLoad(&part.load)
-			}
+		if part, exists := r.findSummary(scope); exists {
+			merged.addSummary(&part)
 		}
 	}
-	return &merged
+	return merged
+}
+
+func (r *report) findSummary(scope Scope) (summary, bool) {
+	for index := range r.Summaries {
+		if r.Summaries[index].Scope == scope {
+			return r.Summaries[index], true
+		}
+	}
+	return summary{}, false
+}
+
+func (s *summary) addSummary(part *summary) {
+	s.addEvidence(&part.evidence)
+	s.addLoad(&part.load)
+	s.IsLimiting = s.IsLimiting || part.IsLimiting
 }

@@ -98,6 +98,15 @@ func (e *evidence) computeExcessLoss() float64 {
 	return (float64(e.GapCount) - float64(e.ExpectedGapCount)) / float64(max(e.PacketCount, 1))
 }
 
+// hasLossOnlyIn reports whether the paths outside part, which is included in e, are many and have no part in the excess loss.
+func (e *evidence) hasLossOnlyIn(part *evidence) bool {
+	if part.PathCount == 0 || part.PathCount > e.PathCount || delayRankDivisor*(e.PathCount-part.PathCount) < e.PathCount {
+		return false
+	}
+	otherExcess := float64(e.GapCount) - float64(e.ExpectedGapCount) - float64(part.GapCount) + float64(part.ExpectedGapCount)
+	return unaffectedDivisor*otherExcess/max(float64(e.PacketCount)-float64(part.PacketCount), 1) < e.computeExcessLoss()
+}
+
 // signal holds a scope's uplink delay, loss, feed delay and shard wait, each as a multiple of its threshold.
 type signal [4]float64
 
@@ -138,9 +147,9 @@ func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal
 	return s
 }
 
-// isSuspect reports whether one node's part of the evidence, however small, shows congestion.
-func (e *evidence) isSuspect(tolerated signal) bool {
-	return e.computeStartSignal(1, e.UplinkDelays.computeSpread()).computeLevel(tolerated) > 1
+// isSuspect reports whether a part of the evidence shows congestion in at least minCount samples.
+func (e *evidence) isSuspect(minCount int, tolerated signal) bool {
+	return e.computeStartSignal(minCount, e.UplinkDelays.computeSpread()).computeLevel(tolerated) > 1
 }
 
 // computeLevel returns the largest excess over tolerated. A scope is congested above 1.

@@ -1,0 +1,75 @@
+package controller
+
+import "cmp"
+
+// SubclusterID is a control.SubclusterID.
+type SubclusterID uint16
+
+// Topology is the part of the node table that a Controller needs. The zero value is one subcluster with no sites.
+type Topology struct {
+	// Sites holds the site of each node that is in one. The Controller keeps the map.
+	Sites map[NodeID]string
+	// IsDelegate is set on the one node that sends its subcluster's totals to the other subclusters.
+	IsDelegate bool
+}
+
+// SetTopology applies to the following updates.
+func (c *Controller) SetTopology(topology Topology) {
+	c.sites, c.isDelegate = topology.Sites, topology.IsDelegate
+}
+
+// viewpoint relates scopes to the cameras that one node owns.
+type viewpoint struct {
+	self  NodeID
+	sites map[NodeID]string
+}
+
+// findSite returns the scope of the site of node, if it is in one.
+func (v viewpoint) findSite(node NodeID) (Scope, bool) {
+	site := v.sites[node]
+	return Scope{Kind: KindSite, Sites: [2]string{site}}, site != ""
+}
+
+// findSiteLink returns the scope of the link between this node's site and that of node, if they differ.
+func (v viewpoint) findSiteLink(node NodeID) (Scope, bool) {
+	own, other := v.sites[v.self], v.sites[node]
+	return Scope{Kind: KindSiteLink, Sites: [2]string{min(own, other), max(own, other)}}, own != "" && other != "" && own != other
+}
+
+func (v viewpoint) isReachedOver(link Scope, node NodeID) bool {
+	scope, exists := v.findSiteLink(node)
+	return exists && scope.Sites == link.Sites
+}
+
+// carries reports whether the bytes of one of camera's paths load scope.
+func (v viewpoint) carries(scope Scope, camera *Camera, path *Path) bool {
+	switch scope.Kind {
+	case KindSite:
+		return v.sites[path.Edge] == scope.Sites[0]
+	case KindSiteLink:
+		return v.isReachedOver(scope, camera.Replica) || v.isReachedOver(scope, path.Edge)
+	case KindNode:
+		return scope.Node == v.self || scope.Node == camera.Replica || scope.Node == path.Edge
+	case KindCarrier:
+		return scope.Addresses.Contains(path.Source.Unmap())
+	default:
+		return true
+	}
+}
+
+func (v viewpoint) includes(scope Scope, camera *Camera) bool {
+	if len(camera.Paths) == 0 {
+		return v.carries(scope, camera, &Path{})
+	}
+	for index := range camera.Paths {
+		if v.carries(scope, camera, &camera.Paths[index]) {
+			return true
+		}
+	}
+	return false
+}
+
+func compareScopes(a, b Scope) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Node, b.Node), a.Addresses.Compare(b.Addresses),
+		cmp.Compare(a.Sites[0], b.Sites[0]), cmp.Compare(a.Sites[1], b.Sites[1]))
+}
