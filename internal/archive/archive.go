@@ -1,5 +1,5 @@
 // Package archive keeps footage in a bucket, as immutable encrypted objects and a log of manifests from which each node
-// derives its own index. Its methods are the steps of upload, eviction, deletion and verification; package recording
+// derives the index of its subcluster's cameras. Its methods are the steps of upload, eviction, deletion and verification; package recording
 // schedules them. Any node may run any step at any time, and may crash within it.
 //
 // It imports media, store, control, diskcall, pebblemonitor and bucket. Archive is safe for concurrent use. Run owns the
@@ -53,6 +53,7 @@ type Config struct {
 	// Secret is a value that every backup of the cluster contains. The archive's key and name derive from it.
 	Secret  []byte
 	Control control.Store
+	Self    control.NodeID
 	// AdvanceCounters raises the epochs and camera IDs in Control past those that were issued before it was rolled back by
 	// at most elapsed.
 	AdvanceCounters func(ctx context.Context, elapsed time.Duration) error
@@ -72,6 +73,7 @@ type Archive struct {
 	index   index
 	heads   *control.Table[head]
 	backups *control.Table[control.Backup]
+	nodes   *control.NodeTable
 	// indexWriter is held, also during requests, by the one caller that changes the index.
 	indexWriter *semaphore.Weighted
 	// comparison is the progress of an unfinished Compare.
@@ -84,6 +86,8 @@ type Archive struct {
 	disputedObject atomic.Pointer[ObjectID]
 	// hasSkippedManifest is set once this process has taken a manifest for lost.
 	hasSkippedManifest atomic.Bool
+	// policyDigest is that of the last argument of SavePolicy.
+	policyDigest atomic.Pointer[[sha256.Size]byte]
 }
 
 func deriveKeys(secret []byte) (root string, _ cipher) {
@@ -103,6 +107,7 @@ func New(config Config) *Archive {
 		orphans: orphanSet{byCamera: map[media.CameraID][]*Object{}},
 	}
 	a.root, a.cipher = deriveKeys(config.Secret)
+	a.nodes, a.index.isIndexerOf = control.NewNodeTable(config.Control, config.Logger, nil), a.isIndexerOf
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})
 	a.backups = control.NewTable(control.TableConfig[control.Backup]{Store: config.Control, Schema: control.BackupSchema, Logger: config.Logger})
 	if config.Bucket == nil {
@@ -154,10 +159,11 @@ func (a *Archive) Run(ctx context.Context, interval time.Duration) {
 func (a *Archive) Close() {
 	a.heads.Close()
 	a.backups.Close()
+	a.nodes.Close()
 	a.index.close()
 }
 
-// Status is what one node knows of the archive.
+// Status is what one node knows of the archive. Its counts and comparisons are those of the node's subcluster.
 type Status struct {
 	Totals
 	// UnreadableObjectCount counts the objects for which the server keeps failing without stating that they are missing.
@@ -181,15 +187,16 @@ type Status struct {
 // GetStatus answers from memory.
 func (a *Archive) GetStatus() Status {
 	h, state, probeErr, followErr := a.getCachedHead().Value, a.index.getState(), a.probeErr.load(), a.followErr.load()
+	compared := h.listComparisons()[a.getSubcluster()]
 	status := Status{
 		Totals: state.Totals, UnreadableObjectCount: a.suspects.countUnreadable(),
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
-		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: h.getUncomparedSince(),
+		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: cmp.Or(compared.StartedAt, h.getUncomparedSince()),
 		NodeInstallation: a.config.Installation,
 	}
-	if !h.IsComparisonRequested {
-		status.ComparedAt = h.ComparedAt
+	if compared.RequestCount == h.ComparisonRequestCount {
+		status.ComparedAt = compared.StartedAt
 	}
 	if err := cmp.Or(a.checkErr.load(), probeErr, followErr); err != nil && a.HasBucket() {
 		status.Error = err.Error()

@@ -21,7 +21,7 @@ const maxUploadAge = 24 * time.Hour
 // RequestComparison sets Status.ComparedAt to zero on every node.
 func (a *Archive) RequestComparison(ctx context.Context) error {
 	return a.modifyHead(ctx, func(h *head) error {
-		h.IsComparisonRequested = true
+		h.Comparisons, h.IsComparisonRequested = h.listComparisons(), false
 		h.ComparisonRequestCount++
 		return nil
 	})
@@ -34,7 +34,7 @@ type comparison struct {
 	remainingCameras       []media.CameraID
 }
 
-// Compare inspects every object on which the index and a listing of the bucket disagree, or that has lost frames. A
+// Compare inspects every object of this subcluster's cameras on which the index and a listing of the bucket disagree, or that has lost frames. A
 // listing only selects objects, so a stale one costs requests and decides nothing. It can take hours, so a call after
 // an error continues with the same camera. Calls must not overlap.
 func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack ReadBackFunc) error {
@@ -72,7 +72,8 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 		return err
 	}
 	return a.modifyHead(ctx, func(h *head) error {
-		h.IsComparisonRequested = h.IsComparisonRequested && h.ComparisonRequestCount != c.requestCount
+		h.Comparisons, h.IsComparisonRequested = h.listComparisons(), false
+		h.Comparisons[a.getSubcluster()] = completedComparison{c.startedAt, c.requestCount}
 		if h.ComparedAt = c.startedAt; h.Policy == "" {
 			return nil
 		}
@@ -113,6 +114,11 @@ func (a *Archive) planComparison(ctx context.Context, h head, now media.Timestam
 }
 
 func (a *Archive) compareCamera(ctx context.Context, generations []Generation, camera media.CameraID, readBack ReadBackFunc) error {
+	var isForeign bool
+	if err := a.index.view(func(v *view) { isForeign = v.isForeign(a.index.getState(), camera) }); err != nil || isForeign {
+		a.orphans.replaceObjects(camera, nil)
+		return err
+	}
 	entries := map[ObjectID]bucket.Entry{}
 	for _, g := range generations {
 		for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatCameraPrefix(g, camera)}) {
@@ -235,15 +241,16 @@ func (a *Archive) publishInspected(ctx context.Context, objects []Object, readBa
 // expected size suffices for an object that has lost nothing.
 func (a *Archive) inspectObject(ctx context.Context, h head, id ObjectID, readsAll bool) (*Object, error) {
 	var known Object
-	var isDeleted bool
+	var isSkipped bool
 	var replaced store.SpanSet
 	if err := a.index.view(func(v *view) {
 		known, _ = v.getObject(id)
-		isDeleted = v.hasTombstone(id, a.index.getState().getTombstonePeriod())
+		state := a.index.getState()
+		isSkipped = v.hasTombstone(id, state.getTombstonePeriod()) || v.isForeign(state, id.Camera)
 		for _, span := range known.Lost {
 			replaced = replaced.Add(v.listUnion(id.Camera, span.Sequences)...)
 		}
-	}); err != nil || isDeleted || slices.Contains(h.PendingTombstones, id) {
+	}); err != nil || isSkipped || slices.Contains(h.PendingTombstones, id) {
 		a.suspects.removeObject(id)
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (c
 // HasUnfinishedDeletions reports whether DeleteExpired has work even if nothing can expire.
 func (a *Archive) HasUnfinishedDeletions() bool {
 	h := a.getCachedHead().Value
-	return len(h.Undeleted)+len(h.PendingTombstones)+len(h.Unpurged) > 0
+	return len(h.Undeleted)+len(h.PendingTombstones)+len(a.listUnpurged(h)) > 0
 }
 
 // appendExpired appends expired objects of camera until there are tombstonesPerManifest. It skips those that end within
@@ -115,18 +115,29 @@ func (a *Archive) appendTombstones(ctx context.Context, candidates []*Object, lo
 	var m manifest
 	return a.appendManifest(ctx, &m, func(h *head) ([]control.Op, error) {
 		conditions, err := h.addPendingTombstones(ctx, candidates, loadPolicy)
-		if err != nil || len(h.PendingTombstones) == 0 {
+		if err != nil {
+			return nil, err
+		}
+		// Only its own subcluster knows which manifests list an object.
+		pending := h.PendingTombstones
+		m.Home, m.Tombstones, h.PendingTombstones = a.getSubcluster(), nil, nil
+		if err := a.index.view(func(v *view) {
+			for _, id := range pending {
+				if v.isForeign(a.index.getState(), id.Camera) {
+					h.PendingTombstones = append(h.PendingTombstones, id)
+					continue
+				}
+				object, _ := v.getObject(id)
+				home, _ := v.getHome(id.Camera)
+				h.addUnpurged(home, object.Manifests)
+				m.Tombstones = append(m.Tombstones, id)
+			}
+		}); err != nil || len(m.Tombstones) == 0 {
 			return nil, cmp.Or(err, errNothingExpired)
 		}
-		m.Tombstones, h.PendingTombstones = h.PendingTombstones, nil
 		// Compare deletes the objects of a manifest that no longer fits.
 		h.Undeleted = append(h.Undeleted[max(len(h.Undeleted)-maxUnpurged, 0):], h.Number+1)
-		return conditions, a.index.view(func(v *view) {
-			for _, id := range m.Tombstones {
-				object, _ := v.getObject(id)
-				h.addUnpurged(object.Manifests)
-			}
-		})
+		return conditions, nil
 	})
 }
 

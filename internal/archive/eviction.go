@@ -9,12 +9,13 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// Evict removes archived frames from the local store, as store.Store.Evict selects them. Calls must not overlap.
-func (a *Archive) Evict(ctx context.Context, localRetention time.Duration) error {
+// Evict removes archived frames from the local store, as store.Store.Evict selects them. confirm calls ConfirmArchived
+// in the subcluster that indexes each camera. Calls must not overlap.
+func (a *Archive) Evict(ctx context.Context, localRetention time.Duration, confirm func(context.Context, store.Inventory) (store.Inventory, error)) error {
 	if status := a.GetStatus(); !status.KeyInBackup || !status.HasIndex || status.Error != "" {
 		return nil
 	}
-	return a.config.Store.Evict(ctx, localRetention, a.ConfirmArchived)
+	return a.config.Store.Evict(ctx, localRetention, confirm)
 }
 
 // ConfirmArchived returns the frames of stored whose local copy an object may replace now. It reads each of them back.

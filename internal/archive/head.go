@@ -33,7 +33,7 @@ type head struct {
 	Number   uint64 `json:"number"`
 	Manifest []byte `json:"manifest,omitempty"`
 	// Unpurged are the manifests that may still have entries of deleted objects.
-	Unpurged []manifestID `json:"unpurged,omitempty"`
+	Unpurged []unpurgedManifest `json:"unpurged,omitempty"`
 	// Undeleted are the numbers of the manifests with tombstones whose objects may still be in the bucket.
 	Undeleted []uint64 `json:"undeleted,omitempty"`
 	// PendingTombstones are the objects whose deletion has begun while the bucket refused manifests.
@@ -48,13 +48,33 @@ type head struct {
 	Inherited   []inheritedLog `json:"inherited,omitempty"`
 	IsTakenOver bool           `json:"is_taken_over,omitempty"`
 	// Policy and PolicyDigest describe the last argument of SavePolicy.
-	Policy       string          `json:"policy,omitempty"`
-	PolicyDigest []byte          `json:"policy_digest,omitempty"`
-	ComparedAt   media.Timestamp `json:"compared_at,omitzero"`
-	// IsComparisonRequested hides ComparedAt from Status until the next comparison has finished.
+	Policy       string `json:"policy,omitempty"`
+	PolicyDigest []byte `json:"policy_digest,omitempty"`
+	// ComparedAt is the start of the last complete comparison by any subcluster, and Comparisons has that of each.
+	ComparedAt  media.Timestamp                              `json:"compared_at,omitzero"`
+	Comparisons map[control.SubclusterID]completedComparison `json:"comparisons,omitempty"`
+	// IsComparisonRequested is only read, from a head that has no Comparisons yet.
 	IsComparisonRequested bool `json:"is_comparison_requested,omitempty"`
 	// ComparisonRequestCount tells a comparison whether another was requested after its start.
 	ComparisonRequestCount uint64 `json:"comparison_request_count,omitempty"`
+}
+
+type completedComparison struct {
+	StartedAt media.Timestamp `json:"started_at,omitzero"`
+	// RequestCount is the head's ComparisonRequestCount at the start.
+	RequestCount uint64 `json:"request_count,omitempty"`
+}
+
+// listComparisons returns Comparisons or, for the head of a release without subclusters, its equivalent.
+func (h *head) listComparisons() map[control.SubclusterID]completedComparison {
+	if h.Comparisons != nil {
+		return h.Comparisons
+	}
+	last := completedComparison{h.ComparedAt, h.ComparisonRequestCount}
+	if h.IsComparisonRequested {
+		last.RequestCount--
+	}
+	return map[control.SubclusterID]completedComparison{0: last}
 }
 
 type inheritedLog struct {

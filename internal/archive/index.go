@@ -17,6 +17,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/pebblemonitor"
 	"example.com/fieldcam/internal/store"
 )
@@ -52,6 +53,8 @@ type indexState struct {
 	NewestObject ObjectID
 	// IsCounted is unset in an index of an earlier release, which did not notice that Pebble had dropped a table.
 	IsCounted bool
+	// Homes says, for each home that a manifest has stated, whether the index has its objects. It is replaced, never modified.
+	Homes map[control.SubclusterID]bool
 }
 
 type logCursor struct {
@@ -66,10 +69,12 @@ func (s *indexState) isCompleteFor(h head) bool {
 // index is a Pebble database that is derived from the manifests, so it is rebuilt after damage. Calls of open, clear
 // and update must be serialized.
 type index struct {
-	fs     vfs.FS
-	store  *store.Store
-	logger *slog.Logger
-	state  atomic.Pointer[indexState]
+	fs          vfs.FS
+	store       *store.Store
+	logger      *slog.Logger
+	state       atomic.Pointer[indexState]
+	isIndexerOf func(home control.SubclusterID) bool
+	changes     changeLog
 
 	mutex    sync.RWMutex // held for writing only to replace the fields below
 	database *pebble.DB
@@ -156,6 +161,7 @@ func (x *index) openDatabase() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.database = database
+	x.changes.reset()
 	x.state.Store(&state)
 	return nil
 }
@@ -164,6 +170,9 @@ func (x *index) openDatabase() error {
 func readState(database *pebble.DB) (indexState, error) {
 	v := view{reader: database}
 	state, _ := getValue[indexState](&v, encodeKey(prefixState))
+	if state.Homes == nil && state.AppliedCount > 0 {
+		state.Homes = map[control.SubclusterID]bool{0: true} // A release without subclusters has built the index.
+	}
 	if state.IsCounted || state.Version != 0 && state.Version != indexVersion {
 		return state, v.err
 	}
@@ -248,8 +257,11 @@ func getValue[T any](v *view, key []byte) (value T, exists bool) {
 // transaction is an atomic change of the index, which reads its own writes.
 type transaction struct {
 	view
-	batch *pebble.Batch
-	state indexState
+	batch       *pebble.Batch
+	state       indexState
+	isIndexerOf func(home control.SubclusterID) bool
+	// changed are the cameras of the applied manifests.
+	changed []media.CameraID
 }
 
 func (t *transaction) setValue(key []byte, value any) {
@@ -267,7 +279,7 @@ func (x *index) update(change func(*transaction)) error {
 	}
 	batch := x.database.NewIndexedBatch()
 	defer batch.Close()
-	t := transaction{view{reader: batch}, batch, *x.getState()}
+	t := transaction{view: view{reader: batch}, batch: batch, state: *x.getState(), isIndexerOf: x.isIndexerOf}
 	t.state.Version, t.state.Logs = indexVersion, maps.Collect(maps.All(t.state.Logs))
 	change(&t)
 	if t.setValue(encodeKey(prefixState), t.state); t.err == nil {
@@ -276,6 +288,7 @@ func (x *index) update(change func(*transaction)) error {
 	if t.err != nil {
 		x.monitor.ReportFailure(t.err)
 	} else {
+		x.changes.addCameras(t.changed) // A reader that has seen the state must find its changes.
 		x.state.Store(new(t.state))
 	}
 	return x.monitor.Err()

@@ -15,6 +15,7 @@ import (
 // Values are CBOR, apart from spans.
 //
 //	'h'                           -> indexState
+//	'a' camera                    -> home, unless an earlier release has left only the cameraRecord
 //	'c' camera                    -> cameraRecord
 //	'o' ID                        -> Object
 //	'x' ID                        -> Object, again, if it has estimates or lost frames
@@ -25,6 +26,7 @@ import (
 //	't' tombstone period, ID      -> true
 const (
 	prefixState     = 'h'
+	prefixHome      = 'a'
 	prefixCamera    = 'c'
 	prefixObject    = 'o'
 	prefixException = 'x'
@@ -90,8 +92,9 @@ func (t *transaction) applyManifest(g Generation, m *manifest) {
 	if t.state.AppliedCount%manifestsPerPeriod == 0 {
 		t.recordError(t.batch.DeleteRange(encodeKey(prefixTombstone), encodeKey(prefixTombstone, period-1), nil))
 	}
+	t.addHome(m.Home)
 	for _, object := range m.Objects {
-		if !t.hasTombstone(object.ID, period) {
+		if t.changed = append(t.changed, object.ID.Camera); t.assignHome(object.ID.Camera, m.Home) && !t.hasTombstone(object.ID, period) {
 			object.Manifests = t.removeObject(object.ID).Manifests
 			object.Manifests = append(object.Manifests, manifestID{Generation: g, Number: cursor.Count})
 			if t.addObject(&object); len(object.Spans) > 0 {
@@ -100,6 +103,13 @@ func (t *transaction) applyManifest(g Generation, m *manifest) {
 		}
 	}
 	for _, id := range m.Tombstones {
+		home, exists := t.getHome(id.Camera)
+		if !exists {
+			home = m.Home
+		}
+		if t.changed = append(t.changed, id.Camera); !t.assignHome(id.Camera, home) {
+			continue
+		}
 		t.removeObject(id)
 		record := t.getCamera(id.Camera)
 		record.ExpiredBefore = max(record.ExpiredBefore, id.End)

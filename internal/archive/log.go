@@ -5,16 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/wait"
 )
 
 // manifestsPerBatch is how many manifests a node that catches up fetches before it applies them.
 const manifestsPerBatch = 32
+
+// All nodes append to one log. After a conflict, each waits for a random time, whose limit doubles between these.
+const (
+	firstConflictPause = 20 * time.Millisecond
+	maxConflictPause   = 2 * time.Second
+)
 
 // ErrNoIndex means that this node cannot tell what the archive holds.
 var ErrNoIndex = errors.New("the archive has not started, or the node is building its index")
@@ -37,12 +46,17 @@ type manifest struct {
 	Tombstones []ObjectID `cbor:"4,keyasint,omitempty"`
 	// Policy is the key of the generation's policy. Every manifest repeats it, since one may be lost.
 	Policy string `cbor:"5,keyasint,omitempty"`
+	// Home is that of the cameras of Objects, and of those of Tombstones that have none yet.
+	Home control.SubclusterID `cbor:"6,keyasint,omitempty"`
 }
 
 // appendManifest commits m, with any change that prepare makes to the head and on the conditions that it returns. It
 // calls prepare again after a conflict. When it succeeds, m is in the bucket and in the index.
 func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(*head) ([]control.Op, error)) error {
-	for {
+	for maxPause := time.Duration(0); ; maxPause = min(max(2*maxPause, firstConflictPause), maxConflictPause) {
+		if err := wait.Sleep(ctx, rand.N(maxPause+1)); err != nil {
+			return err
+		}
 		row, err := a.syncLog(ctx, false)
 		if err == nil {
 			err = a.checkSoleWriter(ctx, row)
@@ -139,13 +153,14 @@ func (a *Archive) updateIndex(ctx context.Context, row control.Row[head], pollsI
 }
 
 // prepareIndex opens the index and assigns it to the generation of row. An index from before a restore is kept only if
-// all of its manifests are inherited and have reached the bucket, so that every node derives the same.
+// all of its manifests are inherited and have reached the bucket, so that every node derives the same. It is also rebuilt when
+// its subcluster gains or loses a home.
 func (a *Archive) prepareIndex(ctx context.Context, row control.Row[head]) error {
 	if err := a.index.open(); err != nil {
 		return err
 	}
 	// A manifest that only this node's bucket lacked is not lost, and a comparison with that bucket has recovered nothing.
-	if a.disputedObject.Load() != nil && a.hasSkippedManifest.Swap(false) {
+	if a.disputedObject.Load() != nil && a.hasSkippedManifest.Swap(false) || !a.hasCurrentHomes(a.index.getState()) {
 		if err := a.index.clear(); err != nil {
 			return err
 		}

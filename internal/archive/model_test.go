@@ -161,8 +161,10 @@ func (w *world) runOperation(operation string, plan *faultPlan) {
 }
 
 var nodeOperations = map[string]func(context.Context, *faultyNode) error{
-	"follow":  func(ctx context.Context, n *faultyNode) error { return n.updateIndex(ctx, n.getCachedHead(), true) },
-	"evict":   func(ctx context.Context, n *faultyNode) error { return n.Evict(ctx, time.Nanosecond) },
+	"follow": func(ctx context.Context, n *faultyNode) error { return n.updateIndex(ctx, n.getCachedHead(), true) },
+	"evict": func(ctx context.Context, n *faultyNode) error {
+		return n.Evict(ctx, time.Nanosecond, n.ConfirmArchived)
+	},
 	"compare": func(ctx context.Context, n *faultyNode) error { return n.Compare(ctx, 1, n.uploader.ReadBack) },
 	"inspect": func(ctx context.Context, n *faultyNode) error { return n.InspectSuspects(ctx, n.uploader.ReadBack) },
 	"upload": func(ctx context.Context, n *faultyNode) error {

@@ -30,10 +30,11 @@ func (s *orphanSet) replaceObjects(camera media.CameraID, orphans []*Object) {
 	}
 }
 
-// isUnlisted reports whether the index has neither an entry nor a tombstone of id.
+// isUnlisted reports whether the log has neither an entry nor a tombstone of id, as far as the index can tell.
 func (a *Archive) isUnlisted(v *view, id ObjectID) bool {
 	_, exists := v.getObject(id)
-	return !exists && !v.hasTombstone(id, a.index.getState().getTombstonePeriod())
+	state := a.index.getState()
+	return !exists && !v.hasTombstone(id, state.getTombstonePeriod()) && !v.isForeign(state, id.Camera)
 }
 
 // recordOrphans replaces the orphans of camera with those of inspected that are still unlisted. Their capture times are

@@ -29,15 +29,11 @@ var ErrNothingInherited = errors.New("there is nothing to take over: this cluste
 func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error {
 	encoded, err := cbor.Marshal(entries)
 	digest, h := sha256.Sum256(encoded), a.getCachedHead().Value
-	if err != nil || h.Generation == 0 || h.isEmpty() {
+	if a.policyDigest.Store(&digest); err != nil || h.Generation == 0 || h.isEmpty() {
 		return err
 	}
-	if bytes.Equal(h.PolicyDigest, digest[:]) {
-		// Its writer may have had another bucket.
-		_, err := a.config.Bucket.Stat(ctx, h.Policy)
-		if isLost, err := a.classifyLoss(ctx, h, err); !isLost {
-			return err
-		}
+	if isSaved, err := a.IsPolicySaved(ctx); isSaved || err != nil {
+		return err
 	}
 	if encoded, err = a.cipher.encodeDocument(cbor.RawMessage(encoded)); err != nil {
 		return err
@@ -58,6 +54,18 @@ func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error
 		err = cmp.Or(err, a.deleteKey(ctx, copyKey))
 	}
 	return err
+}
+
+// IsPolicySaved reports whether the bucket has the last argument of SavePolicy.
+func (a *Archive) IsPolicySaved(ctx context.Context) (bool, error) {
+	h, digest := a.getCachedHead().Value, a.policyDigest.Load()
+	if digest == nil || !bytes.Equal(h.PolicyDigest, digest[:]) {
+		return false, nil
+	}
+	// Its writer may have had another bucket.
+	_, err := a.config.Bucket.Stat(ctx, h.Policy)
+	isLost, err := a.classifyLoss(ctx, h, err)
+	return !isLost && err == nil, err
 }
 
 // listPolicyCopies returns the keys under which a policy is stored. Unlike a manifest, it cannot be derived from the objects.

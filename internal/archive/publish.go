@@ -112,5 +112,14 @@ func (a *Archive) appendObjects(ctx context.Context, objects []Object) error {
 		}
 		return a.appendObjects(ctx, objects[half:])
 	}
-	return a.appendManifest(ctx, &manifest{Objects: objects}, func(*head) ([]control.Op, error) { return nil, nil })
+	var m manifest
+	var rest []Object
+	// The index has all earlier manifests, and the commit fails if another has followed, so no camera gets two homes.
+	if err := a.appendManifest(ctx, &m, func(*head) (_ []control.Op, err error) {
+		m.Home, m.Objects, rest, err = a.selectFirstHome(objects)
+		return nil, err
+	}); err != nil {
+		return err
+	}
+	return a.appendObjects(ctx, rest)
 }

@@ -5,39 +5,58 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
 )
 
-// maxUnpurged bounds the head if the server refuses to replace manifests.
+// maxUnpurged, for each home, bounds the head if the server refuses to replace manifests.
 const maxUnpurged = 2 * tombstonesPerManifest
 
-func (h *head) addUnpurged(ids []manifestID) {
+type unpurgedManifest struct {
+	manifestID
+	Home control.SubclusterID `json:"home,omitempty"`
+}
+
+func (h *head) addUnpurged(home control.SubclusterID, ids []manifestID) {
 	for _, id := range ids {
-		if len(h.Unpurged) < maxUnpurged && h.ownsObject(ObjectID{Generation: id.Generation}) && !slices.Contains(h.Unpurged, id) {
-			h.Unpurged = append(h.Unpurged, id)
+		count, isListed := 0, false
+		for _, listed := range h.Unpurged {
+			if listed.Home == home {
+				count, isListed = count+1, isListed || listed.manifestID == id
+			}
+		}
+		if count < maxUnpurged && h.ownsObject(ObjectID{Generation: id.Generation}) && !isListed {
+			h.Unpurged = append(h.Unpurged, unpurgedManifest{id, home})
 		}
 	}
+}
+
+// listUnpurged returns the manifests of h.Unpurged whose objects the index has.
+func (a *Archive) listUnpurged(h head) []unpurgedManifest {
+	homes := a.index.getState().Homes
+	return slices.DeleteFunc(slices.Clone(h.Unpurged), func(listed unpurgedManifest) bool { return !homes[listed.Home] })
 }
 
 // purgeManifests removes the entries of deleted objects, which have positions and events, from head.Unpurged. A
 // manifest that fails stays listed, and delays no other.
 func (a *Archive) purgeManifests(ctx context.Context) error {
-	if len(a.getCachedHead().Value.Unpurged) == 0 {
+	if len(a.listUnpurged(a.getCachedHead().Value)) == 0 {
 		return nil
 	}
 	row, err := a.syncLog(ctx, false)
 	if err != nil {
 		return err
 	}
-	ids := row.Value.Unpurged
+	ids := a.listUnpurged(row.Value)
 	errs := make([]error, len(ids))
 	if err := runConcurrently(ctx, len(ids), func(ctx context.Context, i int) error {
-		errs[i] = a.purgeManifest(ctx, row.Value, ids[i])
+		errs[i] = a.purgeManifest(ctx, row.Value, ids[i].manifestID)
 		return nil
 	}); err != nil {
 		return err
 	}
 	return cmp.Or(cmp.Or(errs...), a.modifyHead(ctx, func(h *head) error {
-		h.Unpurged = slices.DeleteFunc(h.Unpurged, func(id manifestID) bool {
+		h.Unpurged = slices.DeleteFunc(h.Unpurged, func(id unpurgedManifest) bool {
 			index := slices.Index(ids, id)
 			return index >= 0 && errs[index] == nil
 		})

@@ -117,24 +117,29 @@ func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, exp
 // Inventory lists archived frames. Its spans are merged across short pauses, so their times are only estimates.
 type Inventory struct {
 	Spans store.Inventory
-	// ExpiredBefore has every camera of the archive.
+	// ExpiredBefore has the cameras of which objects were deleted.
 	ExpiredBefore map[media.CameraID]media.Timestamp
 }
 
-// ListInventory returns the archived spans that overlap selection. It sends no request.
+// ListInventory describes the cameras of selection, with the archived spans that overlap it. It sends no request.
 func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) (Inventory, error) {
 	inventory := Inventory{store.Inventory{}, map[media.CameraID]media.Timestamp{}}
 	return inventory, a.index.viewComplete(func(v *view) {
-		for camera, record := range v.listCameras() {
-			inventory.ExpiredBefore[camera] = record.ExpiredBefore
-			if sequences := selection[camera]; len(sequences) > 0 {
-				inventory.Spans[camera] = v.listUnion(camera, sequences...)
+		for camera, sequences := range selection {
+			if end := v.getCamera(camera).ExpiredBefore; end != 0 {
+				inventory.ExpiredBefore[camera] = end
+			}
+			if len(sequences) == 0 {
+				continue
+			}
+			if spans := v.listUnion(camera, sequences...); len(spans) > 0 {
+				inventory.Spans[camera] = spans
 			}
 		}
 	})
 }
 
-// ListCameras returns the cameras that have an object. It sends no request.
+// ListCameras returns the cameras that have an object in the index. It sends no request.
 func (a *Archive) ListCameras() (cameras []media.CameraID, err error) {
 	err = a.index.viewComplete(func(v *view) {
 		for camera := range v.listCameras() {

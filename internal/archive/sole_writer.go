@@ -127,6 +127,17 @@ func (a *Archive) closeInheritedLogs(ctx context.Context, logs []inheritedLog) {
 	}
 }
 
+// HasInstallations reports whether RegisterInstallations has nothing to do for present.
+func (a *Archive) HasInstallations(present map[control.NodeID]Installation) bool {
+	registered := a.getCachedHead().Value.Installations
+	for node, installation := range present {
+		if installation.ID != "" && installation.ID != registered[node] {
+			return false
+		}
+	}
+	return true
+}
+
 // RegisterInstallations records the Config.Installation of the present nodes. A node that has moved is accepted if one
 // that has not is present. If all have moved, they may be a clone that has not written yet, so the generation ends. That
 // needs isComplete: most nodes are present, and no other is expected back.

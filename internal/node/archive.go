@@ -18,7 +18,7 @@ import (
 func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	settings := n.settings.Archive
 	archiveConfig := archive.Config{
-		Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Store: n.store, Logger: n.logger,
+		Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Self: n.mesh.Self().Node, Store: n.store, Logger: n.logger,
 		Installation: identifyInstallation(os.DirFS("/"), readCreationTime(n.settings.StateDirectory)),
 		AdvanceCounters: func(ctx context.Context, elapsed time.Duration) error {
 			return bootstrap.AdvanceStoredCounters(ctx, n.cluster.Store(), elapsed)

@@ -19,21 +19,27 @@ import (
 // the store makes no progress, or the failure detector suspects the node.
 const readBackTimeout = 30 * time.Minute
 
-// archiveEndpoints are the queries that a node answers from the archive. A node that lacks the setting, the bucket or a
-// current index asks another.
+// archiveEndpoints are the queries that a subcluster answers from its part of the archive.
 type archiveEndpoints struct {
-	summary   endpoint[archiveRequest[coverageQuery], archive.Summary]
-	seek      endpoint[archiveRequest[seekRequest], store.SeekPoint]
-	inventory endpoint[archiveRequest[map[media.CameraID]media.SequenceSet], archive.Inventory]
-	all       endpoint[archiveRequest[media.CameraID], store.CameraSummary]
-	fixes     endpoint[archiveRequest[archivePositionQuery], archive.Positions]
-	readBack  endpoint[archiveRequest[[]archive.Object], []bool]
+	summary       archiveQuery[coverageQuery, archive.Summary]
+	seek          archiveQuery[seekRequest, store.SeekPoint]
+	inventory     archiveQuery[map[media.CameraID]media.SequenceSet, archive.Inventory]
+	all           archiveQuery[media.CameraID, store.CameraSummary]
+	fixes         archiveQuery[archivePositionQuery, archive.Positions]
+	confirm       archiveQuery[store.Inventory, store.Inventory]
+	changes       archiveQuery[archive.Cursor, archive.Changes]
+	cameras       archiveQuery[struct{}, []media.CameraID]
+	indexers      archiveQuery[[]media.CameraID, map[media.CameraID]control.SubclusterID]
+	readBack      endpoint[archiveRequest[[]archive.Object], []bool]
+	installations subclusterEndpoint[struct{}, installationReport]
 }
 
 type archiveRequest[Query any] struct {
 	// Revision is the argument of archive.Archive.WaitForIndex.
 	Revision control.Revision
-	Query    Query
+	// Cameras must be in the index, unless the archive has no object of them.
+	Cameras []media.CameraID
+	Query   Query
 }
 
 // archivePositionQuery asks for the fixes of Camera or, if that is zero, for those of the sightings in Area.
@@ -50,30 +56,45 @@ func registerArchiveEndpoint[Query, Response any](
 		if err := s.archive.WaitForIndex(ctx, request.Revision); err != nil {
 			return response, err
 		}
+		if err := s.checkIndexed(request.Cameras); err != nil {
+			return response, err
+		}
 		return handle(ctx, request.Query)
 	})
 }
 
 func (s *Service) registerArchiveEndpoints() archiveEndpoints {
 	return archiveEndpoints{
-		summary: registerArchiveEndpoint(s, "summary", searchTimeout, func(ctx context.Context, q coverageQuery) (archive.Summary, error) {
+		summary: registerArchiveQuery(s, "summary", searchTimeout, func(ctx context.Context, q coverageQuery) (archive.Summary, error) {
 			var expiry store.Expiry
 			if q.HidesExpired {
 				expiry = s.getHiddenExpiry(q.Camera)
 			}
 			return s.archive.SummarizeCamera(ctx, q.Camera, q.Times, expiry)
 		}),
-		seek: registerArchiveEndpoint(s, "seek", diskQueryTimeout, func(ctx context.Context, q seekRequest) (store.SeekPoint, error) {
+		seek: registerArchiveQuery(s, "seek", diskQueryTimeout, func(ctx context.Context, q seekRequest) (store.SeekPoint, error) {
 			return s.archive.FindSeekPoint(ctx, q.Camera, q.Sequences, q.Target)
 		}),
-		inventory: registerArchiveEndpoint(s, "inventory", diskQueryTimeout,
+		inventory: registerArchiveQuery(s, "inventory", diskQueryTimeout,
 			func(_ context.Context, selection map[media.CameraID]media.SequenceSet) (archive.Inventory, error) {
 				return s.archive.ListInventory(selection)
 			}),
-		all: registerArchiveEndpoint(s, "all", diskQueryTimeout, func(_ context.Context, camera media.CameraID) (store.CameraSummary, error) {
+		all: registerArchiveQuery(s, "all", diskQueryTimeout, func(_ context.Context, camera media.CameraID) (store.CameraSummary, error) {
 			return s.archive.ListAll(camera)
 		}),
-		fixes:    registerArchiveEndpoint(s, "fixes", searchTimeout, s.handleArchivePositions),
+		fixes:   registerArchiveQuery(s, "fixes", searchTimeout, s.handleArchivePositions),
+		confirm: registerArchiveQuery(s, "confirm", verificationTimeout, s.handleConfirmArchived),
+		changes: registerArchiveQuery(s, "changes", diskQueryTimeout, func(_ context.Context, cursor archive.Cursor) (archive.Changes, error) {
+			return s.archive.ListChanges(cursor)
+		}),
+		cameras: registerArchiveQuery(s, "cameras", searchTimeout, func(context.Context, struct{}) ([]media.CameraID, error) { return s.archive.ListCameras() }),
+		indexers: registerArchiveQuery(s, "indexers", diskQueryTimeout,
+			func(_ context.Context, cameras []media.CameraID) (map[media.CameraID]control.SubclusterID, error) {
+				return s.archive.FindIndexers(cameras...)
+			}),
+		installations: registerSubclusterEndpoint(s, "installations", delegationTimeout, func(context.Context, struct{}) (installationReport, error) {
+			return s.latest.Load().reportInstallations(), nil
+		}),
 		readBack: registerArchiveEndpoint(s, "read-back", readBackTimeout, s.archive.VerifyObjects),
 	}
 }
@@ -104,10 +125,10 @@ func (s *Service) getArchiveRevision() control.Revision {
 
 // callArchive returns the first answer of nodes, and the node that gave it.
 func callArchive[Query, Response any](
-	ctx context.Context, e endpoint[archiveRequest[Query], Response], nodes []mesh.NodeID, revision control.Revision, query Query,
+	ctx context.Context, e endpoint[archiveRequest[Query], Response], nodes []mesh.NodeID, request archiveRequest[Query],
 ) (response Response, node mesh.NodeID, firstErr error) {
 	for _, node := range nodes {
-		answer, err := e.callNode(ctx, node, archiveRequest[Query]{revision, query})
+		answer, err := e.callNode(ctx, node, request)
 		if err == nil {
 			return answer, node, nil
 		}
@@ -136,10 +157,11 @@ func (s *Service) readBackObjects(ctx context.Context, objects []archive.Object)
 		return nil, errors.New("no other running node has the archive setting and reaches the bucket")
 	}
 	slices.SortFunc(nodes, func(a, b mesh.NodeID) int { return cmp.Compare(a-s.self, b-s.self) })
-	isValid, node, err := callArchive(ctx, s.endpoints.archive.readBack, nodes, 0, objects)
+	request := archiveRequest[[]archive.Object]{Query: objects}
+	isValid, node, err := callArchive(ctx, s.endpoints.archive.readBack, nodes, request)
 	for nodes = nodes[slices.Index(nodes, node)+1:]; err == nil && len(nodes) > 0 && slices.Contains(isValid, false); nodes = nodes[1:] {
 		// A node that fails leaves the earlier answers.
-		answers, _, _ := callArchive(ctx, s.endpoints.archive.readBack, nodes[:1], 0, objects)
+		answers, _, _ := callArchive(ctx, s.endpoints.archive.readBack, nodes[:1], request)
 		for i := range min(len(answers), len(isValid)) {
 			isValid[i] = isValid[i] || answers[i]
 		}

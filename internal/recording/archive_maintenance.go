@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +65,10 @@ func (s *Service) runArchive(ctx context.Context) {
 	if !a.HasBucket() {
 		return
 	}
+	for _, prefix := range s.listPolicyPrefixes() {
+		stopWatch := s.config.Control.Watch(prefix, func(control.Update) { s.isPolicyUnchanged.Store(false) })
+		context.AfterFunc(ctx, stopWatch)
+	}
 	group.Go(func() { s.runUploads(ctx) })
 	group.Go(func() {
 		// Expired parts of objects must not reappear until the first pass of retention.
@@ -80,9 +86,10 @@ func (s *Service) runArchive(ctx context.Context) {
 	for _, task := range []archiveTask{
 		{"start the archive", pollInterval, true, func() bool { return true }, func() error { return a.Start(ctx, s.getClusterTime()) }},
 		// The errors of these two are those of a disk or an object, which have their own alarms.
-		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention) }},
+		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention, s.confirmArchived) }},
 		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) }},
-		{"exchange holds and rules with the archive", pollInterval, true, isMaintainer, func() error { return s.exchangePolicy(ctx) }},
+		{"exchange holds and rules with the archive", pollInterval, true, func() bool { return isMaintainer() && s.isInLowestSubcluster() },
+			func() error { return s.exchangePolicy(ctx) }},
 		{"delete expired objects", slowInterval, true, func() bool { return isMaintainer() && (s.rules.Len() > 0 || a.HasUnfinishedDeletions()) },
 			func() error { return a.DeleteExpired(ctx, s.loadConditionalPolicy) }},
 		{"sample archived objects", slowInterval, true, isMaintainer, func() error { return a.SampleObject(s.getClusterTime()) }},
@@ -127,14 +134,46 @@ func (s *Service) runArchiveTask(ctx context.Context, task archiveTask) {
 	}
 }
 
+// isInLowestSubcluster reports whether no subcluster with a lower ID has a reachable node for recordings.
+func (s *Service) isInLowestSubcluster() bool {
+	own := s.getSubcluster()
+	return !slices.ContainsFunc(s.nodes.List(), func(node control.NodeInfo) bool {
+		return node.Subcluster < own && !node.VoterOnly && s.config.Mesh.IsReachable(node.ID)
+	})
+}
+
+// installationReport describes the storage nodes of one subcluster.
+type installationReport struct {
+	Present map[control.NodeID]archive.Installation
+	// IsSettled is set if every reachable node has answered, and no other is expected back.
+	IsSettled bool
+}
+
+func (v *clusterView) reportInstallations() installationReport {
+	report := installationReport{map[control.NodeID]archive.Installation{}, v.participants != nil && !v.expectsNode}
+	for node, archived := range v.archiveReports {
+		report.Present[node] = archived.NodeInstallation
+	}
+	return report
+}
+
+// registerInstallations judges a new node beside the nodes of all subclusters, since any original shows that the cluster is no clone.
 func (s *Service) registerInstallations(ctx context.Context) error {
-	view, present := s.latest.Load(), map[control.NodeID]archive.Installation{}
-	for node, report := range view.archiveReports {
-		present[node] = report.NodeInstallation
+	if s.archive.HasInstallations(s.latest.Load().reportInstallations().Present) {
+		return nil
+	}
+	reports, errs := s.endpoints.archive.installations.callAll(ctx, s.listSubclusters(), struct{}{})
+	present, isSettled := map[control.NodeID]archive.Installation{}, true
+	for _, report := range reports {
+		maps.Copy(present, report.Present)
+		isSettled = isSettled && report.IsSettled
+	}
+	for subcluster := range errs {
+		isSettled = isSettled && s.isSubclusterDown(subcluster)
 	}
 	// The view of a moved node that started long before the others would otherwise decide as soon as they give it a quorum.
-	hasMajority := 2*len(present) > len(view.currentInventories)
-	return s.archive.RegisterInstallations(ctx, present, hasMajority && view.participants != nil && !view.expectsNode)
+	hasMajority := 2*len(present) > len(control.FilterNodes(s.nodes.List(), func(node control.NodeInfo) bool { return !node.VoterOnly }))
+	return s.archive.RegisterInstallations(ctx, present, hasMajority && isSettled)
 }
 
 // loadConditionalPolicy is an archive.PolicyLoader. AddHold writes lastHoldSchema, and commitChange the checkpoint.

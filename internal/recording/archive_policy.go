@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
 
 // mergesPerCommit keeps holds of the largest size within control.MaxCommitBytes.
@@ -33,19 +35,32 @@ func (s *Service) exchangePolicy(ctx context.Context) (mergeErr error) {
 	if s.config.Archive.IsDrill() {
 		return mergeErr // A later restore cannot tell a drill's policy from a real one, and would return to its outdated rules.
 	}
+	if err := s.config.Control.Sync(ctx); err != nil {
+		return err
+	}
+	if s.isPolicyUnchanged.Swap(true) {
+		if isSaved, err := s.archive.IsPolicySaved(ctx); isSaved || err != nil {
+			return errors.Join(mergeErr, err)
+		}
+	}
 	entries, err := s.listPolicyEntries(ctx)
 	if err != nil {
+		s.isPolicyUnchanged.Store(false)
 		return err
 	}
 	return errors.Join(mergeErr, s.archive.SavePolicy(ctx, entries))
+}
+
+// listPolicyPrefixes has the rules first, as readPolicyInputs reads them.
+func (s *Service) listPolicyPrefixes() []string {
+	return []string{ruleSchema.Prefix, holdSchema.Prefix, s.config.Archive.CameraPrefix}
 }
 
 func (s *Service) listPolicyEntries(ctx context.Context) (entries []control.Entry, err error) {
 	if err := s.config.Control.Sync(ctx); err != nil {
 		return nil, err
 	}
-	// Rules are read first, as in readPolicyInputs.
-	for _, prefix := range []string{ruleSchema.Prefix, holdSchema.Prefix, s.config.Archive.CameraPrefix} {
+	for _, prefix := range s.listPolicyPrefixes() {
 		entries = append(entries, control.ListEntries(s.config.Control, prefix)...)
 	}
 	return entries, nil
@@ -134,7 +149,7 @@ func (s *Service) mergePolicyEntry(current, archived control.Entry, policy archi
 // addPlaceholderCameras adds each camera that has archived objects and no row, as after the loss of a policy, unless it was deleted.
 func (s *Service) addPlaceholderCameras(ctx context.Context) error {
 	entries, policyErr := s.listPolicyEntries(ctx)
-	cameras, indexErr := s.archive.ListCameras()
+	cameras, indexErr := s.listArchivedCameras(ctx)
 	origins, err := s.config.Archive.ReadOrigins()
 	if err := errors.Join(policyErr, indexErr, err); err != nil {
 		return err
@@ -153,4 +168,14 @@ func (s *Service) addPlaceholderCameras(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// listArchivedCameras returns the cameras that have an object, in all subclusters.
+func (s *Service) listArchivedCameras(ctx context.Context) (cameras []media.CameraID, _ error) {
+	request := archiveRequest[struct{}]{Revision: s.getArchiveRevision()}
+	responses, errs := s.endpoints.archive.cameras.subcluster.callAll(ctx, s.listSubclusters(), request)
+	for _, response := range responses {
+		cameras = append(cameras, response.Response...)
+	}
+	return cameras, errors.Join(slices.Collect(maps.Values(errs))...)
 }

@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/fieldcam/internal/archive"
@@ -21,7 +22,7 @@ func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.
 	if revision == 0 {
 		return
 	}
-	summary, node, err := callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, c.query)
+	summary, node, err := s.endpoints.archive.summary.callIndexer(ctx, revision, c.camera, c.query)
 	if len(summary.Camera.Spans) > 0 || len(summary.Camera.UnreadableSpans) == 0 {
 		c.archived, c.archiveReader = summary.Camera.Spans, node
 	}
@@ -60,7 +61,7 @@ func (c *coverage) separateReusedSequences() {
 // fetchArchiveSummary returns the zero summary in a cluster without an archive.
 func (s *Service) fetchArchiveSummary(ctx context.Context, revision control.Revision, query coverageQuery) (summary archive.Summary, err error) {
 	if s.getArchiveRevision() != 0 {
-		summary, _, err = callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, query)
+		summary, _, err = s.endpoints.archive.summary.callIndexer(ctx, revision, query.Camera, query)
 	}
 	return summary, err
 }
@@ -116,7 +117,7 @@ func (s *Service) searchArchive(
 		}
 	}
 	query := archivePositionQuery{archive.PositionQuery{Times: times, Searched: searched}, camera, area}
-	positions, _, err := callArchive(ctx, s.endpoints.archive.fixes, s.listArchiveReaders(), revision, query)
+	positions, _, err := s.endpoints.archive.fixes.callIndexer(ctx, revision, camera, query)
 	if err != nil {
 		return positions, fmt.Errorf("search positions: %w", err)
 	}
@@ -139,31 +140,52 @@ func checkReadable(archived archive.Positions) error {
 	return UnreadablePositionsError(archived.Unreadable)
 }
 
-// fetchArchived returns the archived spans that overlap inventories, without the sequences that those have reused.
-// It is empty for a cluster without an archive.
-func (s *Service) fetchArchived(ctx context.Context, revision control.Revision, inventories ...store.Inventory) (archive.Inventory, error) {
-	if revision = max(revision, s.getArchiveRevision()); revision == 0 {
-		return archive.Inventory{}, nil
+// selectArchived returns the archived part of stored. Without an answer, nothing counts as archived.
+func (s *Service) selectArchived(ctx context.Context, stored store.Inventory) store.Inventory {
+	archived, _ := s.fetchArchived(ctx, s.getArchiveRevision(), slices.Collect(maps.Keys(stored)), stored)
+	return intersectInventories(stored, archived.Spans)
+}
+
+// fetchArchiveChanges returns no camera for a cluster without an archive.
+func (s *Service) fetchArchiveChanges(ctx context.Context, revision control.Revision, cursor archive.Cursor) (changes archive.Changes, err error) {
+	if revision != 0 {
+		changes, _, err = s.endpoints.archive.changes.callIndexer(ctx, revision, 0, cursor)
 	}
-	selection := map[media.CameraID]media.SequenceSet{}
-	for _, inventory := range inventories {
-		for camera, spans := range inventory {
-			selected := selection[camera]
-			for _, span := range spans {
+	return changes, err
+}
+
+// fetchArchived returns the archived spans of cameras that overlap inventories, without the sequences that those have reused, and
+// the cameras for which no node has answered. It is empty for a cluster without an archive.
+func (s *Service) fetchArchived(
+	ctx context.Context, revision control.Revision, cameras []media.CameraID, inventories ...store.Inventory,
+) (_ archive.Inventory, failed []media.CameraID) {
+	archived := archive.Inventory{Spans: store.Inventory{}, ExpiredBefore: map[media.CameraID]media.Timestamp{}}
+	if revision == 0 || len(cameras) == 0 {
+		return archived, nil
+	}
+	selection := make(map[media.CameraID]media.SequenceSet, len(cameras))
+	for _, camera := range cameras {
+		var selected media.SequenceSet
+		for _, inventory := range inventories {
+			for _, span := range inventory[camera] {
 				selected.Add(span.Sequences)
 			}
-			selection[camera] = selected
 		}
+		selection[camera] = selected
 	}
-	archived, _, err := callArchive(ctx, s.endpoints.archive.inventory, s.listArchiveReaders(), revision, selection)
-	for _, inventory := range inventories {
-		for camera, spans := range inventory {
-			for _, span := range spans {
-				if slices.ContainsFunc(archived.Spans[camera].Overlapping(span.Sequences), func(other store.Span) bool { return reusesSequences(span, other) }) {
-					archived.Spans[camera] = archived.Spans[camera].Remove(span)
+	responses, failed := callIndexers(ctx, s.endpoints.archive.inventory, revision, selection)
+	for _, response := range responses {
+		maps.Copy(archived.ExpiredBefore, response.ExpiredBefore)
+		for camera, spans := range response.Spans {
+			for _, inventory := range inventories {
+				for _, span := range inventory[camera] {
+					if slices.ContainsFunc(spans.Overlapping(span.Sequences), func(other store.Span) bool { return reusesSequences(span, other) }) {
+						spans = spans.Remove(span)
+					}
 				}
 			}
+			archived.Spans[camera] = spans
 		}
 	}
-	return archived, err
+	return archived, failed
 }

@@ -30,7 +30,8 @@ import (
 func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 	opened := archive.New(archive.Config{
 		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
-		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger, Installation: node.installation,
+		Control: config.Control, Self: config.Mesh.Self().Node, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger, Installation: node.installation,
+		AdvanceCounters: func(context.Context, time.Duration) error { return nil },
 	})
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
 	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }

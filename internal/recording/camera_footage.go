@@ -57,7 +57,7 @@ func (s *Service) ListKnownSpans(ctx context.Context, camera media.CameraID) ([]
 	known, err := s.fetchWholeExcerpt(ctx, camera)
 	var archived store.CameraSummary
 	if revision := s.getArchiveRevision(); revision != 0 && err == nil {
-		archived, _, err = callArchive(ctx, s.endpoints.archive.all, s.listArchiveReaders(), revision, camera)
+		archived, _, err = s.endpoints.archive.all.callIndexer(ctx, revision, camera, camera)
 	}
 	return slices.Concat(known.Readable, known.Missing, archived.Spans), err
 }

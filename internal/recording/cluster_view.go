@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -24,8 +23,8 @@ type clusterView struct {
 	// archived has the archived spans that overlap the catalog, and archiveReports the nodes that answered.
 	archived       store.Inventory
 	archiveReports map[mesh.NodeID]archiveReport
-	// archivedCameras is archive.Inventory.ExpiredBefore, which has a key for every camera of the archive.
-	archivedCameras map[media.CameraID]media.Timestamp
+	// archivedCameras has every camera of the archive, in any subcluster.
+	archivedCameras cameraSet
 	// expectsNode is set while an absent node is expected back, and awaitsNode if its inventory is also unknown.
 	expectsNode, awaitsNode bool
 	// hasAllNodes is set if every node answered, so that catalog.Missing is worth passing on.

@@ -164,7 +164,7 @@ func (s *Service) findSeekPoint(ctx context.Context, c *coverage, request seekRe
 	if !c.needsArchiveSeek(request, best) {
 		return best, len(points) == len(holders)
 	}
-	point, _, err := callArchive(ctx, s.endpoints.archive.seek, s.listArchiveReaders(), s.getArchiveRevision(), request)
+	point, _, err := s.endpoints.archive.seek.callIndexer(ctx, s.getArchiveRevision(), c.camera, request)
 	addPoint(point)
 	return best, len(points) == len(holders) && err == nil
 }

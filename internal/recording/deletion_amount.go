@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -140,9 +141,10 @@ func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (
 	}
 	after := s.derivePolicy(inputs)
 	stored, estimates, isIncomplete := s.listStoredFootage(ctx)
-	archived, archiveErr := s.fetchArchived(ctx, 0)
-	for camera := range archived.ExpiredBefore {
-		stored[camera] = slices.Clip(stored[camera])
+	changes, archiveErr := s.fetchArchiveChanges(ctx, s.getArchiveRevision(), archive.Cursor{})
+	archived := cameraSet{}
+	for _, camera := range changes.Indexed {
+		archived[camera], stored[camera] = struct{}{}, stored[camera]
 	}
 	for horizon := minDeletionHorizon; ; horizon += min(horizon, request.MaxHorizon-horizon) {
 		for camera, spans := range stored {
@@ -151,8 +153,8 @@ func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (
 			measured := listShortenedTimes(previous, next, horizon)
 			// The archived spans of all cameras need not fit in memory.
 			var summary store.CameraSummary
-			if _, isArchived := archived.ExpiredBefore[camera]; isArchived && len(measured) > 0 && archiveErr == nil {
-				summary, _, archiveErr = callArchive(ctx, s.endpoints.archive.all, s.listArchiveReaders(), s.getArchiveRevision(), camera)
+			if _, isArchived := archived[camera]; isArchived && len(measured) > 0 && archiveErr == nil {
+				summary, _, archiveErr = s.endpoints.archive.all.callIndexer(ctx, s.getArchiveRevision(), camera, camera)
 			}
 			previous.Estimates = slices.Concat(estimates[camera], summary.Estimates)
 			next.Estimates = previous.Estimates

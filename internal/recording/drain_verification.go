@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,12 +29,27 @@ func (s *Service) handleConfirmArchived(ctx context.Context, stored store.Invent
 	return s.archive.ConfirmArchived(ctx, stored)
 }
 
+// confirmArchived is archive.Archive.ConfirmArchived for the cameras of any subcluster. This node reads those of its own.
+func (s *Service) confirmArchived(ctx context.Context, stored store.Inventory) (store.Inventory, error) {
+	indexers, err := s.archive.FindIndexers(slices.Collect(maps.Keys(stored))...)
+	if err != nil {
+		return nil, err
+	}
+	confirmed, err := s.archive.ConfirmArchived(ctx, stored)
+	if err != nil || len(indexers) == 0 {
+		return confirmed, err
+	}
+	foreign := replaceEntries(store.Inventory{}, slices.Collect(maps.Keys(indexers)), stored)
+	// The frames of a subcluster that does not answer stay on the disk.
+	responses, _ := callIndexers(ctx, s.endpoints.archive.confirm, s.getArchiveRevision(), foreign)
+	return mergeInventories(append(responses, confirmed)...), nil
+}
+
 // removeVerified returns stored without the frames that eviction would accept as archived now.
 func (s *Service) removeVerified(ctx context.Context, stored store.Inventory) store.Inventory {
 	verified := store.Inventory{}
-	archived, _ := s.fetchArchived(ctx, 0, stored) // Without an answer, nothing is verified.
-	for camera, spans := range intersectInventories(stored, archived.Spans) {
-		confirmed, _, _ := callArchive(ctx, s.endpoints.confirmArchived, s.listArchiveReaders(), s.getArchiveRevision(), store.Inventory{camera: spans})
+	for camera, spans := range s.selectArchived(ctx, stored) {
+		confirmed, _, _ := s.endpoints.archive.confirm.callIndexer(ctx, s.getArchiveRevision(), camera, store.Inventory{camera: spans})
 		verified[camera] = confirmed[camera]
 	}
 	return subtractInventory(stored, verified)

@@ -16,7 +16,8 @@ const (
 	memoryQueryTimeout = 5 * time.Second
 	diskQueryTimeout   = 10 * time.Second
 	searchTimeout      = time.Minute
-	// delegationTimeout applies to a request for a whole subcluster, which can take several searches.
+	// delegationTimeout applies to a request for a whole subcluster, which can take several searches. The failure detector ends
+	// a call to a node that hangs.
 	delegationTimeout = 10 * searchTimeout
 )
 
@@ -31,8 +32,6 @@ type endpoints struct {
 	archive   archiveEndpoints
 	// unreadable returns the spans with the positions of a request that the node has and cannot read.
 	unreadable endpoint[fixesRequest, store.Inventory]
-	// confirmArchived is archive.Archive.ConfirmArchived.
-	confirmArchived endpoint[archiveRequest[store.Inventory], store.Inventory]
 
 	coverage      subclusterEndpoint[media.CameraID, coveragePart]
 	excerpts      subclusterEndpoint[[]media.CameraID, map[media.CameraID]excerpt]
@@ -91,18 +90,17 @@ func (s *Service) registerEndpoints() {
 		holdings: registerEndpoint(s, "holdings", memoryQueryTimeout, s.handleHoldings),
 		archive:  s.registerArchiveEndpoints(),
 
-		unreadable:      registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
-		confirmArchived: registerArchiveEndpoint(s, "confirm", verificationTimeout, s.handleConfirmArchived),
+		unreadable: registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
 
-		coverage:      registerSubclusterEndpoint(s, "coverage", s.fetchCoveragePart),
-		excerpts:      registerSubclusterEndpoint(s, "excerpts", s.handleExcerpts),
-		positions:     registerSubclusterEndpoint(s, "positions", s.handlePositions),
-		positionGaps:  registerSubclusterEndpoint(s, "position-gaps", s.handlePositionGaps),
-		deletion:      registerSubclusterEndpoint(s, "deletion", s.handleDeletion),
-		evacuation:    registerSubclusterEndpoint(s, "evacuation", s.handleEvacuation),
-		removal:       registerSubclusterEndpoint(s, "removal", s.handleRemoval),
-		recorded:      registerSubclusterEndpoint(s, "recorded", s.handleRecorded),
-		outsideCopies: registerSubclusterEndpoint(s, "copies", s.handleOutsideCopies),
+		coverage:      registerSubclusterEndpoint(s, "coverage", delegationTimeout, s.fetchCoveragePart),
+		excerpts:      registerSubclusterEndpoint(s, "excerpts", delegationTimeout, s.handleExcerpts),
+		positions:     registerSubclusterEndpoint(s, "positions", delegationTimeout, s.handlePositions),
+		positionGaps:  registerSubclusterEndpoint(s, "position-gaps", delegationTimeout, s.handlePositionGaps),
+		deletion:      registerSubclusterEndpoint(s, "deletion", delegationTimeout, s.handleDeletion),
+		evacuation:    registerSubclusterEndpoint(s, "evacuation", delegationTimeout, s.handleEvacuation),
+		removal:       registerSubclusterEndpoint(s, "removal", delegationTimeout, s.handleRemoval),
+		recorded:      registerSubclusterEndpoint(s, "recorded", delegationTimeout, s.handleRecorded),
+		outsideCopies: registerSubclusterEndpoint(s, "copies", delegationTimeout, s.handleOutsideCopies),
 	}
 	s.endpoints.coverage.isPoor = func(part coveragePart) bool { return part.IsPartitioned }
 	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)

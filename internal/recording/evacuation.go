@@ -191,7 +191,8 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	if index < 0 || !m.allNodes[index].mayHoldFootage() && m.allNodes[index].isAccountedFor {
 		return deletion
 	}
-	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
+	m.updateArchiveReports(&clusterView{})
+	m.updateArchive(ctx, &clusterView{}, listAllCameras(m.nodes, view.catalog), view.catalog) // Without an answer, nothing counts as archived.
 	m.updateOutsideCopies(ctx, view.catalog)
 	policy := s.buildPolicy()
 	result := compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.buildDeletionFilter())

@@ -122,7 +122,7 @@ func TestNodeWithAnOutageOfTheStoreDoesNotOverruleARefusal(t *testing.T) {
 		{archive.Status{KeyInBackup: true}, true},
 	} {
 		m.nodes = append(m.nodes, &nodeState{isPresent: true, archive: archiveReport{Status: step.status, IsConfigured: true}})
-		m.updateArchive(t.Context(), &clusterView{}, catalog{})
+		m.updateArchiveReports(&clusterView{})
 		require.Equal(t, step.replacesCopies, m.archive.replacesCopies, "%+v", step.status)
 	}
 }

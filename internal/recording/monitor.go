@@ -27,6 +27,7 @@ type monitor struct {
 	// comparisonTime is the duration of the last comparison.
 	comparisonTime time.Duration
 	archive        archiveState
+	archiveFeed    archiveFeed
 	// responses has the last response of each node, with its whole tables.
 	responses map[mesh.NodeID]inventoryResponse
 	// conditions are those of nodes in the last comparison, or nil if the next must cover all cameras.
@@ -152,13 +153,10 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 	}
 
 	cameras, isAll := m.selectCameras(changed, previous.catalog)
-	if m.updateArchive(ctx, view, previous.catalog); m.archive.Spans != nil {
-		cameras, isAll = listAllCameras(m.nodes, previous.catalog), true
-		cameras.addAll(maps.Keys(m.archive.ExpiredBefore))
-	}
-	if m.updateOutsideCopies(ctx, previous.catalog) {
+	if hasArchiveChanged := m.updateArchiveReports(view); m.updateOutsideCopies(ctx, previous.catalog) || hasArchiveChanged {
 		cameras, isAll = listAllCameras(m.nodes, previous.catalog), true
 	}
+	m.updateArchive(ctx, view, cameras, previous.catalog)
 	result := m.compare(cameras, changed, isAll, previous.catalog)
 	if len(cameras) > 0 || previous.nodes == nil {
 		view.catalogVersion++
@@ -207,30 +205,6 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 		return nil, nil
 	}
 	return result.toCopy, result.toSpread
-}
-
-// updateArchive fetches the archived part of the nodes' inventories and of previous. If no node can tell, the last answer stands.
-func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous catalog) {
-	view.archiveReports, m.archive.replacesCopies = map[mesh.NodeID]archiveReport{}, false
-	inventories := []store.Inventory{previous.Readable, previous.Missing}
-	var revision control.Revision
-	// Only a node that can use the bucket overrules one that refuses it.
-	isRefused := slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.archive.IsRefused })
-	for _, node := range m.nodes {
-		if node.isPresent && !node.info.VoterOnly {
-			view.archiveReports[node.id()] = node.archive
-		}
-		if node.archive.IsConfigured && m.archive.Spans == nil {
-			m.archive.Spans = store.Inventory{}
-		}
-		inventories, revision = append(inventories, node.current), max(revision, node.archive.Revision)
-		m.archive.replacesCopies = m.archive.replacesCopies ||
-			node.archive.IsConfigured && node.archive.KeyInBackup && (node.archive.Error == "" || !isRefused)
-	}
-	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
-		m.archive.Inventory = archived
-	}
-	view.archived, view.archivedCameras = m.archive.Spans, m.archive.ExpiredBefore
 }
 
 // applyResponses updates m.allNodes and m.nodes, and returns how many of the latter answered.

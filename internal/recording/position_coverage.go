@@ -53,9 +53,8 @@ func searchPositions[Request, Response any](
 	for node, holdings := range s.endpoints.holdings.callNodes(ctx, nodes, scope) {
 		unsearched = subtractInventory(unsearched, subtractInventory(holdings.Inventory, skipped[node]))
 	}
-	inArchive, _ := s.fetchArchived(ctx, 0, unsearched) // Without an answer, nothing counts as archived.
 	policy := s.buildPolicy()
-	for camera, spans := range scope.selectSpans(subtractInventory(unsearched, inArchive.Spans)) {
+	for camera, spans := range scope.selectSpans(subtractInventory(unsearched, s.selectArchived(ctx, unsearched))) {
 		if len(removeExpired(spans, policy(camera))) > 0 && !slices.Contains(archived.Unreadable, camera) {
 			archived.Unreadable = append(archived.Unreadable, camera)
 		}

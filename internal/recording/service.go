@@ -135,6 +135,8 @@ type Service struct {
 	// upload is nil between successful uploads.
 	upload          atomic.Pointer[uploadState]
 	isUploadTooSlow atomic.Bool
+	// isPolicyUnchanged is set while no hold, rule or camera has changed since the last call of archive.Archive.SavePolicy.
+	isPolicyUnchanged atomic.Bool
 	// maintenanceErrors maps the description of each failing task of the archive to its error text.
 	maintenanceErrors sync.Map
 }

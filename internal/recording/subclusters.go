@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -119,11 +120,10 @@ type delegatedRequest[Request any] struct {
 	Request          Request
 }
 
-// registerSubclusterEndpoint adds no timeout for handle, whose own requests have theirs. The failure detector ends a call to a node that hangs.
 func registerSubclusterEndpoint[Request, Response any](
-	s *Service, name string, handle func(context.Context, Request) (Response, error),
+	s *Service, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
 ) subclusterEndpoint[Request, Response] {
-	return subclusterEndpoint[Request, Response]{service: s, delegate: registerEndpoint(s, "subcluster/"+name, delegationTimeout,
+	return subclusterEndpoint[Request, Response]{service: s, delegate: registerEndpoint(s, "subcluster/"+name, timeout,
 		func(ctx context.Context, r delegatedRequest[Request]) (response Response, err error) {
 			if own := s.getSubcluster(); own != r.Subcluster {
 				return response, fmt.Errorf("%w: node %d is in subcluster %d, not %d", ErrUnavailable, s.self, own, r.Subcluster)
