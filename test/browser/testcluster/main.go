@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,11 +28,14 @@ import (
 	"example.com/fieldcam/test/syntheticfootage"
 )
 
-const requestTimeout = 2 * time.Minute
+const (
+	requestTimeout = 2 * time.Minute
+	siteCount      = 3
+)
 
 type request struct {
 	Method string
-	// Index names a node or a camera. For writeFootage it is a number of minutes.
+	// Index names a node, a site or a camera. For writeFootage it is a number of minutes.
 	Index int
 }
 
@@ -49,6 +53,8 @@ type fixture struct {
 	emulators errgroup.Group
 
 	ingestAddresses []string
+	// nodesPerSite is 0 for three nodes with no failure domain.
+	nodesPerSite int
 }
 
 func main() {
@@ -70,11 +76,13 @@ func runCluster(binary, directory, scheme string) (err error) {
 		}
 		defer func() { err = errors.Join(err, f.archive.Close()) }()
 	}
+	f.nodesPerSite, _ = strconv.Atoi(os.Getenv("TEST_NODES_PER_SITE"))
 	f.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		NodeCount:     siteCount * f.nodesPerSite,
 		Binary:        binary,
 		Directory:     directory,
 		PlainHTTP:     scheme == "http",
-		Partitionable: true,
+		Partitionable: f.nodesPerSite == 0,
 		Configure:     f.configureNode,
 	})
 	if err != nil {
@@ -95,6 +103,9 @@ func (f *fixture) configureNode(index int, node *config.Node) {
 	f.ingestAddresses = append(f.ingestAddresses[:index], node.Ingest.Listen)
 	if relays := strings.Fields(os.Getenv("TEST_INGEST_ADDRESSES")); index < len(relays) {
 		node.Ingest.Advertise = relays[index]
+	}
+	if f.nodesPerSite > 0 {
+		node.FailureDomain = fmt.Sprint("site", index/f.nodesPerSite)
 	}
 	if f.archive != nil {
 		f.archive.ConfigureArchive(&node.Archive)
@@ -144,6 +155,10 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 		return nil, f.cluster.Pause(r.Index)
 	case "partitionNode":
 		return nil, f.cluster.Partition(r.Index)
+	case "killSite":
+		return nil, f.applyToSite(r.Index, f.cluster.Kill)
+	case "restartSite":
+		return nil, f.applyToSite(r.Index, func(index int) error { return f.cluster.Restart(index, localcluster.DiskKeep) })
 	case "snapshotDisk":
 		return nil, f.cluster.SnapshotDisks(r.Index)
 	case "restartWithOldDisk":
@@ -162,6 +177,15 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	default:
 		return nil, fmt.Errorf("method %q is unknown", r.Method)
 	}
+}
+
+// applyToSite calls apply for all nodes of a site at once.
+func (f *fixture) applyToSite(site int, apply func(index int) error) error {
+	var group errgroup.Group
+	for offset := range f.nodesPerSite {
+		group.Go(func() error { return apply(site*f.nodesPerSite + offset) })
+	}
+	return group.Wait()
 }
 
 // startFleet adds the cameras of fleet.json in the directory, which send its main.h264 and low.h264.
