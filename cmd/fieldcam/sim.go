@@ -106,6 +106,13 @@ func (f *scenarioFlags) loadScenario(path string, hasSeed bool) (*scenario.Scena
 }
 
 func (f *simFlags) runScenario(command *cobra.Command, spec *scenario.Scenario) (err error) {
+	if spec.HasViewerLinks() && !sim.IsInNamespace() {
+		exitCode, err := sim.RerunInNamespace(command.Context())
+		if err == nil && exitCode != 0 {
+			return addExitCode(fmt.Errorf("the run in its network namespace ended with exit code %d", exitCode), exitCode)
+		}
+		return addExitCode(err, simExitInvalidRun)
+	}
 	if f.Binary, err = os.Executable(); err != nil {
 		return addExitCode(err, simExitInvalidRun)
 	}

@@ -18,15 +18,22 @@ const (
 )
 
 // downlink limits the total read rate of one viewer's connections.
-type downlink struct{ limiter *rate.Limiter }
+type downlink struct {
+	limiter       *rate.Limiter
+	dialUnlimited dialFunc
+}
 
-func newDownlink(kbps float64) downlink {
+// newDownlink limits the connections of dial, or of a net.Dialer if that is nil.
+func newDownlink(kbps float64, dial dialFunc) downlink {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
 	bytesPerSecond := scenario.BytesPerSecond(kbps)
-	return downlink{rate.NewLimiter(rate.Limit(bytesPerSecond), max(segmentSize, int(bytesPerSecond*burstDuration.Seconds())))}
+	return downlink{rate.NewLimiter(rate.Limit(bytesPerSecond), max(segmentSize, int(bytesPerSecond*burstDuration.Seconds()))), dial}
 }
 
 func (d downlink) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	connection, err := d.dialUnlimited(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func TestDownlinkLimitsReadRate(t *testing.T) {
 			writer.Close()
 		}()
 		start := time.Now()
-		count, err := io.Copy(io.Discard, limitedConnection{reader, newDownlink(800).limiter})
+		count, err := io.Copy(io.Discard, limitedConnection{reader, newDownlink(800, nil).limiter})
 		require.NoError(t, err)
 		assert.InEpsilon(t, 800, float64(count)*8/1000/time.Since(start).Seconds(), 0.01)
 	})

@@ -82,6 +82,11 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 
 	r := &localRun{run: newRun(plan.Build(spec), options.Progress), options: options}
 	r.target, r.snapshotDisksOnce, r.profilesNodes = r, sync.OnceValue(r.snapshotDisks), options.ProfilesNodes
+	if spec.HasViewerLinks() {
+		if err := r.prepareNamespace(); err != nil {
+			return nil, err
+		}
+	}
 	if spec.Archive != nil {
 		r.archive = &localArchive{}
 		if r.archive.Server, err = s3server.Start(ctx, s3server.VersityGW, options.DataDirectory); err != nil {
@@ -98,6 +103,12 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	}
 	if err := r.addCameras(ctx, ""); err != nil {
 		return nil, err
+	}
+	if spec.HasViewerLinks() {
+		if err := r.openViewerLinks(); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.viewerLinks.Close()) }()
 	}
 	r.addViewers()
 	r.addConsoles()

@@ -77,6 +77,7 @@ type run struct {
 	site         link.Site
 	recorders    []*deviceRecorder // By camera index; clones are not included.
 	viewers      []*viewer
+	viewerLinks  *emulator.ViewerLinks // nil if no viewer has a link
 	consoles     []*console
 	// addedCameras includes those that never connect.
 	addedCameras []client.CameraID

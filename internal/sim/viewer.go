@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,11 @@ const sampleInterval = 100 * time.Millisecond
 type viewer struct {
 	plan  *plan.Viewer
 	feeds []*feed
+	// dial is nil for a viewer with neither a link nor a read limit.
+	dial dialFunc
 }
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // feed records one subscription. The socket's reader writes its deliveries and gaps, and the
 // sampling goroutine its samples.
@@ -31,6 +36,12 @@ type feed struct {
 func (r *run) addViewers() {
 	for index, viewerPlan := range r.plan.Viewers {
 		v := &viewer{plan: viewerPlan}
+		if viewerPlan.Link != nil {
+			v.dial = r.viewerLinks.AddLink(*viewerPlan.Link)
+		}
+		if viewerPlan.DownlinkKbps > 0 {
+			v.dial = newDownlink(viewerPlan.DownlinkKbps, v.dial).dial
+		}
 		for _, feedPlan := range viewerPlan.Feeds {
 			camera, settings := r.history.Cameras[feedPlan.Camera], r.plan.Cameras[feedPlan.Camera].Encoder
 			duration := feedPlan.End.Sub(feedPlan.Start)
@@ -52,8 +63,8 @@ func (r *run) runViewer(ctx context.Context, v *viewer) error {
 		return nil
 	}
 	config := r.getClientConfig(v.plan.NodeOrder)
-	if v.plan.DownlinkKbps > 0 {
-		config.DialContext = newDownlink(v.plan.DownlinkKbps).dial
+	if v.dial != nil {
+		config.DialContext = v.dial
 	}
 	api, err := client.New(config)
 	if err != nil {

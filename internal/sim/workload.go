@@ -37,6 +37,12 @@ func (r *run) runWorkload(parent context.Context) error {
 	r.lagMutex.Unlock()
 
 	group.Go(func() error { return r.emulator.Run(ctx, r.clock.origin) })
+	if r.viewerLinks != nil {
+		group.Go(func() error {
+			r.viewerLinks.Run(ctx, r.clock.origin, func(scheduled media.Instant, lag time.Duration) { r.recordProxyLag(r.clock.origin+scheduled, lag) })
+			return nil
+		})
+	}
 	for _, v := range r.viewers {
 		group.Go(func() error { return r.runViewer(ctx, v) })
 	}

@@ -27,6 +27,8 @@ func (c *checker) checkConsoles() {
 	for index, alert := range c.history.Alerts {
 		if alert.Acknowledged != media.Never {
 			c.Alerts.Acks[index] = alert.Acknowledged
+		} else if alert.Camera != 0 {
+			c.Counts.Alerts.Unacknowledged++
 		}
 	}
 	for _, console := range c.history.Consoles {

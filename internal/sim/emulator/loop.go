@@ -87,7 +87,7 @@ func (l *loop) run(ctx context.Context, vehicles []*vehicle, ticksPerWakeup int,
 		}
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
-		l.sleepUntil(phase + roundUp(tick-phase, tickInterval*media.Instant(ticksPerWakeup)))
+		sleepUntil(l.origin + phase + roundUp(tick-phase, tickInterval*media.Instant(ticksPerWakeup)))
 		if err := cmp.Or(l.runTick(tick), l.routeError); err != nil {
 			return err
 		}
@@ -100,10 +100,10 @@ func (l *loop) run(ctx context.Context, vehicles []*vehicle, ticksPerWakeup int,
 
 func (l *loop) readClock() media.Instant { return media.Now() - l.origin }
 
-// sleepUntil sleeps in the kernel. time.Sleep would also wake a second thread to look for work.
-func (l *loop) sleepUntil(tick media.Instant) {
-	for now := l.readClock(); now < tick; now = l.readClock() {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(tick-now))), nil) // It fails only when a signal interrupts it.
+// sleepUntil sleeps in the kernel until a reading of media.Now. time.Sleep would also wake a second thread to look for work.
+func sleepUntil(instant media.Instant) {
+	for now := media.Now(); now < instant; now = media.Now() {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(instant-now))), nil) // It fails only when a signal interrupts it.
 	}
 }
 

@@ -6,8 +6,12 @@ import (
 	"slices"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/scenario"
 )
+
+// ViewerLinkMTU is the largest IP packet on a viewer's link.
+const ViewerLinkMTU = 1400
 
 // Viewer is the plan of one dispatcher.
 type Viewer struct {
@@ -16,6 +20,8 @@ type Viewer struct {
 	NodeOrder []int
 	// DownlinkKbps is 0 for an unlimited read rate.
 	DownlinkKbps float64
+	// Link holds the direction toward the viewer and that from it, or is nil.
+	Link *[2]*link.Profile
 	// Feeds are in order of their start.
 	Feeds []Feed
 }
@@ -45,11 +51,27 @@ func (p *Plan) addViewers() {
 			if group.DownlinkKbps != nil {
 				viewer.DownlinkKbps = group.DownlinkKbps.Draw(random)
 			}
+			if group.Link != nil {
+				viewer.Link = drawViewerLink(*group.Link, spec.Seed.Derive("viewer", len(p.Viewers)))
+			}
 			start := media.Instant((spec.Warmup / 2).Duration() + drawDuration(spec.Warmup/4, random))
 			viewer.Feeds = chooser.drawFeeds(group, Interval{start, p.Measured.End}, random)
 			p.Viewers = append(p.Viewers, viewer)
 		}
 	}
+}
+
+// drawViewerLink gives both directions the same parameters, and losses of their own.
+func drawViewerLink(spec scenario.ViewerLink, seed scenario.Seed) *[2]*link.Profile {
+	const minQueueKB = 2 * ViewerLinkMTU / 1000.0
+	random := seed.NewRandom("link")
+	kbps := spec.Kbps.Draw(random)
+	path := scenario.Path{
+		Capacity: scenario.Capacity{Kbps: new(scenario.Fixed(kbps))},
+		DelayMs:  scenario.Fixed(spec.DelayMs.Draw(random)), Loss: scenario.Fixed(spec.Loss.Draw(random)), LossBurst: spec.LossBurst,
+		QueueKB: max(scenario.BytesPerSecond(kbps)*spec.QueueMs/1e6, minQueueKB), MTU: ViewerLinkMTU,
+	}
+	return &[2]*link.Profile{link.NewProfile(path, seed.Derive("link", 0), 0), link.NewProfile(path, seed.Derive("link", 1), 0)}
 }
 
 func (p *Plan) addJoiningViewers(action Action, camera int, random *rand.Rand) {

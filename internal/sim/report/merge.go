@@ -18,6 +18,7 @@ func (r *Report) MergeCounts(other *Report) {
 	r.Recording.add(other.Recording.FrameCounts)
 	r.Recording.WholeRun.add(other.Recording.WholeRun)
 	r.Recording.DrainS = max(r.Recording.DrainS, other.Recording.DrainS)
+	r.Alerts.Unacknowledged += other.Alerts.Unacknowledged
 	r.Replay.Failed += other.Replay.Failed
 	for index, node := range other.Nodes { // Each node is observed by one host.
 		if index == len(r.Nodes) {

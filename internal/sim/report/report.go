@@ -105,6 +105,8 @@ type Console struct {
 // Alerts holds the figures of alert events.
 type Alerts struct {
 	DelayMs *Percentiles `json:"delay_ms"`
+	// Unacknowledged counts the presses that had no durable acknowledgement at the end of the drain.
+	Unacknowledged int `json:"unacknowledged"`
 }
 
 // Request holds the figures of footage_request events.

@@ -48,6 +48,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addPercentileRow("  where the owner was hit", r.Failover.OwnerPictureAgeMs)
 	table.addPercentileRow("position age at consoles", r.Console.PositionAgeMs)
 	table.addPercentileRow("alert to consoles", r.Alerts.DelayMs)
+	if r.Alerts.Unacknowledged > 0 {
+		table.addRow("unacknowledged alerts", "%d", r.Alerts.Unacknowledged)
+	}
 	table.addPercentileRow("join to first frame", r.Join.FirstFrameMs)
 	table.addPercentileRow("join to live", r.Join.LiveMs)
 	table.addPercentileRow("reconnect to first ack", r.Reconnect.ResumeMs)
