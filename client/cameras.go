@@ -86,6 +86,8 @@ type Modem struct {
 	RTTMs        uint32 `json:"rtt_ms"`
 	// Loss is the share of packets lost, from 0 to 1.
 	Loss float32 `json:"loss"`
+	// Transport is "udp", or "tls" on a network that blocks UDP.
+	Transport string `json:"transport"`
 	// MonthBytes is the modem's traffic in this month, for all cameras of its vehicle. It is set if any modem has a BudgetBytes.
 	MonthBytes  int64 `json:"month_bytes,omitempty"`
 	BudgetBytes int64 `json:"budget_bytes,omitempty"`

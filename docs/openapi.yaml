@@ -2586,6 +2586,8 @@ components:
           type: integer
         state:
           type: string
+        transport:
+          type: string
       required:
         - name
         - state
@@ -2593,6 +2595,7 @@ components:
         - estimate_kbps
         - rtt_ms
         - loss
+        - transport
       type: object
     ModemHistory:
       properties:

@@ -130,13 +130,13 @@ func showCamera(in invocation, id client.CameraID) error {
 			table.addRow("Withheld footage:", formatTimestamp(period.Start)+" to "+formatTimestamp(period.End))
 		}
 		table.addRow()
-		table.addRow("MODEM", "STATE", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
+		table.addRow("MODEM", "STATE", "TRANSPORT", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
 		for _, modem := range camera.Modems {
 			if modem.State == "down" {
-				table.addRow(modem.Name, modem.State, "", "", "", "")
+				table.addRow(modem.Name, modem.State, "", "", "", "", "")
 				continue
 			}
-			table.addRow(modem.Name, modem.State, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
+			table.addRow(modem.Name, modem.State, modem.Transport, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
 		}
 	})
 }

@@ -32,7 +32,10 @@ type exitError struct {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	refuseRepeatedFlags(rootCommand)
-	err := rootCommand.ExecuteContext(ctx)
+	err := checkCryptographyMode()
+	if err == nil {
+		err = rootCommand.ExecuteContext(ctx)
+	}
 	stop()
 	// Redirected output may be the only copy of a key, and some file systems report a full disk only here.
 	if info, statErr := os.Stdout.Stat(); statErr == nil && info.Mode().IsRegular() {

@@ -83,10 +83,6 @@ func (s *Server) serveConsole(w http.ResponseWriter, r *http.Request) {
 		s.refuseRequest(w, apierror.Errorf(apierror.NotFound, "there is no route %s %s", r.Method, r.URL.Path))
 		return
 	}
-	sources := []string{basePolicy}
-	for _, node := range s.Nodes.List() {
-		sources = append(sources, node.APIURL, "ws"+strings.TrimPrefix(node.APIURL, "http"))
-	}
-	w.Header().Set("Content-Security-Policy", strings.Join(sources, " "))
+	w.Header().Set("Content-Security-Policy", formatConsolePolicy(s.Nodes.List()))
 	http.FileServerFS(s.Console).ServeHTTP(w, r)
 }

@@ -122,5 +122,6 @@ func describeModem(modem wire.ModemStatus) client.Modem {
 		EstimateKbps: modem.EstimateKbps,
 		RTTMs:        modem.RTTMs,
 		Loss:         modem.Loss,
+		Transport:    modem.Transport.String(),
 	}
 }

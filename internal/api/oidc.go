@@ -92,7 +92,7 @@ func (s *Server) startSingleSignOn(c *call) (location string) {
 		return formatSignInFailureURL(errNoSingleSignOn)
 	}
 	// The callback must reach the host that holds the cookie. The provider accepts registered URLs only.
-	providerURL, attempt, err := s.oidc.StartSignIn(c.ctx, getBaseURL(c.request)+oidcCallbackPath)
+	providerURL, attempt, err := s.oidc.StartSignIn(c.ctx, s.findBrowserOrigin(c.request)+oidcCallbackPath)
 	if err != nil {
 		return formatSignInFailureURL(err)
 	}
@@ -136,6 +136,6 @@ func formatSignInFailureURL(err error) string {
 func (c *call) setAttemptCookie(value string, maxAgeSeconds int) {
 	http.SetCookie(c.response, &http.Cookie{
 		Name: oidcCookieName, Value: value, Path: oidcCallbackPath, MaxAge: maxAgeSeconds,
-		Secure: c.request.TLS != nil, HttpOnly: true, SameSite: http.SameSiteLaxMode,
+		Secure: strings.HasPrefix(c.server.findBrowserOrigin(c.request), "https:"), HttpOnly: true, SameSite: http.SameSiteLaxMode,
 	})
 }

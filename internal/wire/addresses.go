@@ -52,8 +52,15 @@ func AppendRouteQuery(buffer []byte, camera media.CameraID, path PathID, nonce u
 	return Header{Type: TypeRouteQuery, Path: path, Camera: camera, Number: PacketNumber(nonce)}.append(buffer)
 }
 
-// AppendRouteReply appends the answer to query.
-func AppendRouteReply(buffer []byte, query Header) []byte {
-	query.Type = TypeRouteReply
+// AppendRouteReply appends the answer to query. Its session is 1 if the node cannot serve the camera now, and else 0.
+func AppendRouteReply(buffer []byte, query Header, canServe bool) []byte {
+	if query.Type, query.Session = TypeRouteReply, 0; !canServe {
+		query.Session = 1
+	}
 	return query.append(buffer)
+}
+
+// ParseRouteReply returns the fields of a header of TypeRouteReply.
+func ParseRouteReply(reply Header) (nonce uint32, canServe bool) {
+	return uint32(reply.Number), reply.Session == 0
 }

@@ -59,6 +59,8 @@ type fixture struct {
 	// isRelayed, if set, reports whether a datagram lands on another node than the owner.
 	isRelayed       func(Datagram) bool
 	ownerQueryCount int
+	// bind is set by startRoutedRun.
+	bind *testBind
 	// answerHello, if set, answers in place of the owner.
 	answerHello func(wire.Hello) wire.Welcome
 
@@ -143,6 +145,9 @@ func (f *fixture) pollOwner(owner *agenttest.Owner) {
 }
 
 func (f *fixture) pollCore(buffer []byte) {
+	if f.bind != nil {
+		f.core.SendDatagrams(f.now, buffer)
+	}
 	for datagram, ok := f.core.NextDatagram(f.now, buffer); ok; datagram, ok = f.core.NextDatagram(f.now, buffer) {
 		if header, _ := wire.ParseHeader(datagram.Payload); header.Type == wire.TypeOwnerQuery {
 			if f.ownerQueryCount++; f.isRelayed != nil && f.isRelayed(datagram) {

@@ -16,6 +16,8 @@ const (
 	minHelloInterval     = 50 * time.Millisecond
 	maxHelloInterval     = 500 * time.Millisecond
 	helloIntervalDivisor = 10
+	// idleHelloFactor lengthens that interval for an idle camera, for which nobody waits.
+	idleHelloFactor = 5
 
 	// maxPendingHellos is the number of attempts that an owner keeps for a camera.
 	maxPendingHellos = 4
@@ -133,7 +135,11 @@ func (c *Core) advanceHandshake(now media.Instant) {
 		c.startHandshake(now)
 	}
 	if h.hellos != nil && now >= h.nextHelloAt {
-		h.nextHelloAt = now.Add(min(max(now.Sub(h.hellos[len(h.hellos)-1].firstSentAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval))
+		interval := min(max(now.Sub(h.hellos[len(h.hellos)-1].firstSentAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval)
+		if c.sender.IsIdle() {
+			interval *= idleHelloFactor
+		}
+		h.nextHelloAt = now.Add(interval)
 		for i := range c.paths {
 			c.paths[i].helloDue = true
 		}

@@ -65,7 +65,7 @@ func TestPathsFindThePortsThatALoadBalancerSendsToTheOwner(t *testing.T) {
 	assert.Len(t, f.sessions, 1)
 }
 
-func TestSearchesForAnOwnerThatNoPortReachesBecomeRare(t *testing.T) {
+func TestSearchesForAnOwnerThatNoPortReachesEnd(t *testing.T) {
 	for name, nodeCount := range map[string]int{"owner without queries": 0, "balancer that ignores ports": 3} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -75,9 +75,8 @@ func TestSearchesForAnOwnerThatNoPortReachesBecomeRare(t *testing.T) {
 			}
 			f.isRelayed = func(Datagram) bool { return true }
 			f.startRun()
-			f.advanceTime(time.Minute)
-			const searchCount = 3 // At about 0, 10 and 30 s.
-			assert.Equal(t, searchCount*len(f.delays)*(queriesPerNode*nodeCount+min(nodeCount, 1)), f.ownerQueryCount)
+			f.advanceTime(3 * time.Minute)
+			assert.Equal(t, maxFailedSearchCount*len(f.delays)*(queriesPerNode*nodeCount+min(nodeCount, 1)), f.ownerQueryCount)
 		})
 	}
 }

@@ -154,7 +154,8 @@ func (c *Core) confirmPort(now media.Instant, path int, port sourcePort) {
 
 func (c *Core) handleRouteReply(now media.Instant, path int, reply wire.Header) {
 	if r := c.paths[path].routing; r != nil {
-		if answered := r.search.HandleReply(now, uint32(reply.Number)); answered != nil {
+		nonce, canServe := wire.ParseRouteReply(reply)
+		if answered := r.search.HandleReply(now, nonce, canServe); answered != nil {
 			r.bind.KeepRoute(answered)
 		}
 	}

@@ -3,9 +3,11 @@ package modem
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/coder/websocket"
@@ -91,10 +93,13 @@ func (m *Modem) dialTunnel(ctx context.Context, via *route.Route) (*websocket.Co
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	//nolint:bodyclose // Dial owns the body.
 	connection, _, err := websocket.Dial(ctx, via.URL+wire.TunnelPath, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{wire.TunnelProtocol}})
-	if err == nil {
-		connection.SetReadLimit(wire.MaxTunnelMessageSize)
+	if requestError, isWrapped := errors.AsType[*url.Error](err); isWrapped {
+		return nil, requestError.Err
+	} else if err != nil {
+		return nil, err
 	}
-	return connection, err
+	connection.SetReadLimit(wire.MaxTunnelMessageSize)
+	return connection, nil
 }
 
 // tuneStream asks for BBR, which does not take radio loss for congestion. The kernel may lack it, or keep it for

@@ -16,6 +16,8 @@ type candidate struct {
 	// queriedRound and answeredRound are the rounds of its latest query and reply, or zero.
 	queriedRound, answeredRound int
 	answeredAt                  media.Instant
+	// isUnfit says that the node could not serve the camera at its latest reply.
+	isUnfit bool
 	// selectedCount is how many ports have got it since the path last confirmed a route.
 	selectedCount int
 }

@@ -74,15 +74,15 @@ func (r *Route) GetTransport() wire.Transport {
 }
 
 // CountHeaderBytes returns what the link carries for each datagram beside its payload. For TLS it is an estimate: one
-// TCP segment with timestamps, one record and one WebSocket frame. It leaves out handshakes and TCP's own acks.
+// TCP segment with timestamps, one record, one WebSocket frame, and half of a TCP ack. It leaves out handshakes.
 func (r *Route) CountHeaderBytes() int {
-	const ipv4Size, ipv6Size, udpSize, tlsSize = 20, 40, 8, 32 + 22 + 10
+	const ipv4Size, ipv6Size, udpSize, tcpSize, framingSize = 20, 40, 8, 32, 22 + 10
 	size := ipv6Size
 	if r.Target.Addr().Is4() {
 		size = ipv4Size
 	}
 	if r.Class.IsTLS() {
-		return size + tlsSize
+		return (size+tcpSize)*3/2 + framingSize
 	}
 	return size + udpSize
 }

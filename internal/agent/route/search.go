@@ -8,9 +8,11 @@ import (
 
 // journal/route-search.md has the reasons for these values.
 const (
-	// A silent path starts a round of queries after minRoundInterval, twice, and then backs off.
-	minRoundInterval = 500 * time.Millisecond
-	maxRoundInterval = 4 * time.Second
+	// A silent path starts a round of queries after minRoundInterval, and again each time that its silence has doubled.
+	// One whose silences are all shorter starts a round every intermittentRoundInterval.
+	minRoundInterval          = 500 * time.Millisecond
+	maxRoundInterval          = 4 * time.Second
+	intermittentRoundInterval = 2 * time.Second
 	// A round has at most this many queries over UDP, and this many connections of each TLS class.
 	maxUDPQueries = 32
 	maxTLSQueries = 3
@@ -19,22 +21,20 @@ const (
 	// replyLifetime is how long a reply is a reason to move the path.
 	replyLifetime = time.Second
 
-	// fallbackDelay is the silence, without a reply over UDP, after which TLS is tried. A firewall that passes the first
-	// packets of each flow interrupts the silence, so fallbackRoundCount rounds without a reply have the same effect.
-	fallbackDelay      = time.Second
-	fallbackRoundCount = 4
+	// fallbackDelay is the silence, without a reply over UDP, after which TLS is tried.
+	fallbackDelay = time.Second
 	// settleTime is how long a path must work for its search to end.
 	settleTime = time.Second
 
-	// A class that answers queries and carries nothing else is skipped after a timeout, which doubles with each pass
-	// through the classes. It is long, because the usual cause is the cluster and not the network.
+	// A class that answers queries, but in which the path does not settle, is skipped after a timeout: a firewall may pass
+	// only small packets, or the first of each flow. The timeout is long and doubles with each pass through the classes,
+	// because the cause may be an overloaded cluster.
 	minClassTimeout = 5 * time.Second
 	maxClassTimeout = time.Minute
 
-	// A path that works in a higher class sends upgradeQueryCount queries in the lower ones at a doubling interval.
-	minUpgradeInterval = time.Second
-	maxUpgradeInterval = 8 * time.Second
-	upgradeQueryCount  = 4
+	// A path that works in a higher class sends upgradeQueryCount queries in the lower ones at this interval.
+	upgradeInterval   = 3 * time.Second
+	upgradeQueryCount = 3
 	// An upgrade that is undone within relapseTime doubles the wait before the next.
 	relapseTime     = 10 * time.Second
 	maxUpgradeDelay = 10 * time.Minute
@@ -55,12 +55,12 @@ type Search struct {
 	isSilent bool
 	// changedAt is when isSilent last changed.
 	changedAt media.Instant
-	// isSearching lasts from the start of a silence until the path has worked for settleTime.
+	// isSearching lasts from the start of a silence, or from an upgrade, until the path has worked for settleTime.
 	isSearching bool
 
-	round         int
-	nextRoundAt   media.Instant
-	roundInterval time.Duration
+	round int
+	// roundAt is when the latest round, or else the search, started.
+	roundAt media.Instant
 	// unansweredRoundCount is the number of rounds that the search has started since the last reply over UDP.
 	unansweredRoundCount int
 	selectAt             media.Instant
@@ -70,13 +70,13 @@ type Search struct {
 	skipClassAt  media.Instant
 	classTimeout time.Duration
 
-	upgradedAt   media.Instant
-	upgradeDelay time.Duration
+	upgradedAt, nextUpgradeAt media.Instant
+	upgradeDelay              time.Duration
 }
 
 // NewSearch returns the search of a path that is silent and has no candidates. firstNonce should be random.
 func NewSearch(now media.Instant, firstNonce uint32) *Search {
-	s := &Search{nextNonce: firstNonce, round: 1, selectAt: media.Never, upgradedAt: now.Add(-relapseTime), upgradeDelay: minUpgradeInterval}
+	s := &Search{nextNonce: firstNonce, round: 1, selectAt: media.Never, upgradedAt: now.Add(-relapseTime), upgradeDelay: upgradeInterval}
 	s.SetSilent(now, true)
 	return s
 }
@@ -87,10 +87,9 @@ func (s *Search) SetSilent(now media.Instant, isSilent bool) {
 		return
 	}
 	s.isSilent, s.changedAt = isSilent, now
-	s.minClass, s.classTimeout, s.skipClassAt = ClassUDP, minClassTimeout, now.Add(minClassTimeout)
 	if isSilent && !s.isSearching {
-		s.isSearching, s.unansweredRoundCount = true, 0
-		s.nextRoundAt, s.roundInterval = now.Add(minRoundInterval), minRoundInterval
+		s.isSearching, s.unansweredRoundCount, s.roundAt = true, 0, now
+		s.minClass, s.classTimeout, s.skipClassAt = ClassUDP, minClassTimeout, now.Add(minClassTimeout)
 	}
 }
 
@@ -101,12 +100,18 @@ func (s *Search) IsSilent() bool { return s.isSilent }
 func (s *Search) ConfirmRoute(now media.Instant, route *Route) {
 	switch {
 	case route.Class < s.confirmedClass:
-		s.upgradedAt = now
+		if s.upgradedAt = now; !s.isSearching {
+			s.isSearching, s.changedAt = true, now
+			s.minClass, s.skipClassAt = ClassUDP, now.Add(s.classTimeout)
+		}
 	case route.Class == s.confirmedClass:
 	case now.Sub(s.upgradedAt) < relapseTime:
 		s.upgradeDelay = min(2*s.upgradeDelay, maxUpgradeDelay)
 	default:
-		s.upgradeDelay = minUpgradeInterval
+		s.upgradeDelay = upgradeInterval
+	}
+	if route.Class != s.confirmedClass {
+		s.nextUpgradeAt = now.Add(s.upgradeDelay)
 	}
 	s.preferred, s.confirmedClass = *route, route.Class
 	for _, c := range s.candidates {
@@ -119,34 +124,40 @@ func (s *Search) EndSearch(now media.Instant) bool {
 	if !s.isSearching || s.isSilent || now.Sub(s.changedAt) < settleTime {
 		return false
 	}
-	s.isSearching, s.nextRoundAt, s.roundInterval = false, now.Add(s.upgradeDelay), minUpgradeInterval
+	s.isSearching = false
 	return true
 }
 
-func (s *Search) isSeekingUpgrade() bool { return !s.isSearching && s.confirmedClass > ClassUDP }
+func (s *Search) findRoundTime() media.Instant {
+	switch {
+	case s.isSilent && s.roundAt <= s.changedAt:
+		return min(s.changedAt.Add(minRoundInterval), s.roundAt.Add(intermittentRoundInterval))
+	case s.isSilent:
+		return min(s.roundAt.Add(min(max(s.roundAt.Sub(s.changedAt), minRoundInterval), maxRoundInterval)), s.skipClassAt)
+	case !s.isSearching && s.confirmedClass > ClassUDP:
+		return s.nextUpgradeAt
+	default:
+		return media.Never
+	}
+}
 
 // IsRoundDue reports whether to call SetRoutes with fresh routes, and then StartRound.
-func (s *Search) IsRoundDue(now media.Instant) bool {
-	return now >= s.nextRoundAt && (s.isSilent || s.isSeekingUpgrade())
-}
+func (s *Search) IsRoundDue(now media.Instant) bool { return now >= s.findRoundTime() }
 
 // StartRound makes the round's queries due.
 func (s *Search) StartRound(now media.Instant) {
-	s.round++
-	s.nextRoundAt = now.Add(s.roundInterval)
-	if !s.isSilent {
-		s.roundInterval = min(2*s.roundInterval, maxUpgradeInterval)
+	if s.round, s.roundAt = s.round+1, now; !s.isSilent {
+		s.nextUpgradeAt = now.Add(upgradeInterval)
 		s.scheduleQueries(ClassUDP, s.confirmedClass, upgradeQueryCount)
 		return
 	}
-	s.roundInterval = min(2*s.roundInterval, maxRoundInterval)
-	if s.unansweredRoundCount > 1 {
+	if s.unansweredRoundCount++; s.isUDPSilent(now) || s.isClusterUnfit() {
 		s.minClass, s.skipClassAt = ClassUDP, now.Add(s.classTimeout)
 	} else if now >= s.skipClassAt {
 		s.skipClass(now)
 	}
 	s.scheduleQueries(ClassUDP, ClassTLS, maxUDPQueries)
-	if s.unansweredRoundCount++; s.needsTLS(now) {
+	if s.needsTLS(now) {
 		s.scheduleQueries(ClassTLS, ClassProxy, maxTLSQueries)
 		s.scheduleQueries(ClassProxy, classCount, maxTLSQueries)
 	}
@@ -163,16 +174,27 @@ func (s *Search) skipClass(now media.Instant) {
 	s.skipClassAt = now.Add(s.classTimeout)
 }
 
+func (s *Search) isUDPSilent(now media.Instant) bool {
+	return s.unansweredRoundCount > 1 && now.Sub(s.changedAt) >= fallbackDelay
+}
+
+// isClusterUnfit reports whether every node that answered the previous round could not serve the camera. That explains
+// the silence, so a fleet does not open connections to a cluster that has lost its quorum.
+func (s *Search) isClusterUnfit() bool {
+	best := s.findBest(func(c *candidate) bool { return c.answeredRound >= s.round-1 }, func(c *candidate) rank { return rank{countTrue(c.isUnfit)} })
+	return best != nil && best.isUnfit
+}
+
 func (s *Search) needsTLS(now media.Instant) bool {
-	isUDPSilent := s.unansweredRoundCount > 1 && now.Sub(s.changedAt) >= fallbackDelay || s.unansweredRoundCount > fallbackRoundCount
-	return isUDPSilent || s.minClass.IsTLS() || s.preferred.Class.IsTLS()
+	return s.isUDPSilent(now) || s.minClass.IsTLS() || s.preferred.Class.IsTLS()
 }
 
 // HandleReply takes the reply to a query. It returns the query's route if no node had answered on that before.
-func (s *Search) HandleReply(now media.Instant, nonce uint32) *Route {
+func (s *Search) HandleReply(now media.Instant, nonce uint32, canServe bool) *Route {
 	for _, c := range s.candidates {
 		if c.nonce == nonce && c.queriedRound > 0 {
 			isFirst := c.answeredRound == 0
+			c.isUnfit = !canServe
 			s.recordAnswer(now, c)
 			if s.selectAt = min(s.selectAt, now.Add(selectionDelay)); isFirst {
 				return c.route
@@ -202,7 +224,7 @@ func (s *Search) TakeSelection(now media.Instant, isInUse func(*Route) bool) *Ro
 	}
 	s.selectAt = media.Never
 	best := s.findBest(func(c *candidate) bool { return s.isSelectable(now, c) }, func(c *candidate) rank {
-		return rank{countTrue(c.route.Class < s.minClass), int(c.route.Class), countTrue(!isInUse(c.route)), c.selectedCount}
+		return rank{countTrue(c.route.Class < s.minClass), int(c.route.Class), countTrue(c.isUnfit), countTrue(!isInUse(c.route)), c.selectedCount}
 	})
 	if best == nil {
 		return nil
@@ -229,12 +251,8 @@ func (s *Search) isSelectable(now media.Instant, c *candidate) bool {
 
 // Deadline returns when EndSearch, IsRoundDue or TakeSelection next has a result.
 func (s *Search) Deadline() media.Instant {
-	switch {
-	case s.isSearching && !s.isSilent:
+	if s.isSearching && !s.isSilent {
 		return s.changedAt.Add(settleTime)
-	case s.isSilent || s.isSeekingUpgrade():
-		return min(s.nextRoundAt, s.selectAt)
-	default:
-		return s.selectAt
 	}
+	return min(s.findRoundTime(), s.selectAt)
 }

@@ -49,7 +49,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	isUnfitEdge := s.isPartitioned || handler != s.self.Node && s.health.Degraded
 	switch {
 	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
-		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header))
+		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header, handler != 0 && !isUnfitEdge))
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
