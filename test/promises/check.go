@@ -39,6 +39,8 @@ var checks = []struct {
 	{"false_absence", checkMissingFramesAreUnavailable},
 	{"false_never_captured", checkNeverCapturedRangesAreEmpty},
 	{"false_loss", checkLostFramesNeverAppear},
+	{"false_gap_state", checkTimelineStates},
+	{"request_incomplete", checkFootageRequests},
 	{"replay_order", checkReplayOrder},
 	{"capture_time_error", checkCaptureTimes},
 
@@ -59,6 +61,10 @@ var checks = []struct {
 	{"stalled_view", checkViewsProgress},
 	{"stalled_audio", checkAudioProgresses},
 	{"keyframe_request", checkNoKeyframeRequests},
+
+	{"alert_lost", checkAlertsReachConsoles},
+	{"alert_unacknowledged", checkAlertsAreAcknowledged},
+	{"console_disconnected", checkConsolesReconnect},
 
 	{"memory_budget", checkMemoryBudget},
 	{"node_crash", checkNoCrashes},

@@ -147,7 +147,7 @@ func checkOnlyRevokedKeysAreCalledRevoked(h *History, report reportFunc) {
 // checkRevocationsSucceed allows a revocation to stay pending only if two nodes never return.
 func checkRevocationsSucceed(h *History, report reportFunc) {
 	for _, revocation := range h.revocations {
-		if revocation.Success == never && h.countFaultyNodes(h.run.End, h.run.End) < 2 {
+		if revocation.Success == never && h.countFailures(h.run.End, h.run.End) < 2 {
 			report("the revocation of cameras %v at %v never succeeded", revocation.Cameras, revocation.Time)
 		}
 	}

@@ -73,7 +73,7 @@ func checkRecordingsAreComplete(h *History, report reportFunc) {
 
 // isReplayPromised reports whether p had to succeed: two unreachable nodes can hide a frame.
 func (h *History) isReplayPromised(p *replay) bool {
-	return p.isFinal || h.countFaultyNodes(p.time, p.time+maxReplayDuration) < 2
+	return p.isFinal || h.countFailures(p.time, p.time+maxReplayDuration) < 2
 }
 
 func checkReplaysSucceed(h *History, report reportFunc) {
@@ -91,7 +91,7 @@ func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 	for _, p := range h.replays {
 		if h.isReplayPromised(p) {
 			for _, f := range listMissingFrames(p) {
-				if !h.mayLastCopyBeUnreachable(f, p) {
+				if !h.mayLastCopyBeUnreachable(f, p.time) {
 					report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
 				}
 			}
@@ -99,14 +99,14 @@ func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 	}
 }
 
-// mayLastCopyBeUnreachable reports whether a node restarted before p with a disk that can have lost f, and
-// another node was absent from that restart until p, so that repair could not read its copy.
-func (h *History) mayLastCopyBeUnreachable(f *frame, p *replay) bool {
+// mayLastCopyBeUnreachable reports whether a node restarted before readAt with a disk that can have lost f, and
+// another node was absent from that restart until readAt, so that repair could not read its copy.
+func (h *History) mayLastCopyBeUnreachable(f *frame, readAt time.Duration) bool {
 	return slices.ContainsFunc(h.faults, func(kill line) bool {
 		lacksFrame := kill.Disk == "empty" || kill.Disk == "old" && f.ackedAt >= h.run.WarmupEnd
-		return lacksFrame && f.sentAt < kill.Time && kill.End <= p.time && slices.ContainsFunc(h.faults, func(absence line) bool {
+		return lacksFrame && f.sentAt < kill.Time && kill.End <= readAt && slices.ContainsFunc(h.faults, func(absence line) bool {
 			return absence.Node != kill.Node && absence.Fault != "node_degrade" &&
-				absence.Time <= kill.End && absence.End >= p.time-nodeRecoveryTime
+				absence.Time <= kill.End && absence.End >= readAt-nodeRecoveryTime
 		})
 	})
 }

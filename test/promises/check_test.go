@@ -27,6 +27,35 @@ var checkCases = []struct {
 	{"delivered payload differs", []string{"corrupt_frame"}, func(h *testHistory) { h.lines["deliver 3"]["hash"] = "99" }},
 	{"replayed keyframe flag differs", []string{"corrupt_frame"}, func(h *testHistory) { h.lines["recent 9"]["keyframe"] = true }},
 
+	{"alert is shown", nil, func(h *testHistory) { h.addAlert() }},
+	{"alert never arrives", []string{"alert_lost"}, func(h *testHistory) { h.addAlert(); delete(h.lines, "console_alert") }},
+	{"alert disappears", []string{"alert_lost"}, func(h *testHistory) { h.addAlert(); h.lines["console_alert"]["shown"] = false }},
+	{"alert is not acknowledged", []string{"alert_unacknowledged"}, func(h *testHistory) { h.addAlert(); h.lines["alert"]["ack_ns"] = nil }},
+	{"console has no stream", []string{"console_disconnected"}, func(h *testHistory) { h.addAlert(); h.lines["console"]["connected"] = false }},
+
+	{"timeline says saved", nil, func(h *testHistory) { h.addTimeline("saved") }},
+	{"timeline says saved for a missing frame", []string{"recording_gap", "false_gap_state"}, func(h *testHistory) {
+		h.addTimeline("saved")
+		h.removeLines(4, 5, "final", "ack")
+	}},
+	{"timeline says lost", []string{"false_gap_state"}, func(h *testHistory) { h.addTimeline("lost") }},
+	{"timeline says not uploaded after the ack", []string{"false_gap_state"}, func(h *testHistory) { h.addTimeline("not_uploaded") }},
+	{"timeline says unavailable with one site paused", []string{"false_gap_state"}, func(h *testHistory) { h.addTimeline("unavailable"); h.pauseNodes(2, 3) }},
+	{"timeline says unavailable with nodes of two sites paused", nil, func(h *testHistory) { h.addTimeline("unavailable"); h.pauseNodes(3, 4) }},
+	{"timeline says unavailable with a site paused and a link cut", nil, func(h *testHistory) {
+		h.addTimeline("unavailable")
+		h.pauseNodes(2, 3)
+		h.appendLine("link_fault", 9, object{"sites": []int{0, 2}, "end_ns": nil})
+	}},
+	{"replay fails with one site paused", []string{"replay_failed"}, func(h *testHistory) { h.lines["recent"]["error"] = "unavailable"; h.pauseNodes(2, 3) }},
+
+	{"footage request completes", nil, func(h *testHistory) { h.appendLine("footage_request", 9, object{"replay": 1, "complete_ns": 11e9}) }},
+	{"footage request never completes", []string{"request_incomplete"}, func(h *testHistory) { h.appendLine("footage_request", 9, object{"replay": 1}) }},
+	{"footage request completes early", []string{"request_incomplete"}, func(h *testHistory) {
+		h.appendLine("footage_request", 9, object{"replay": 1, "complete_ns": 11e9})
+		h.removeLines(9, 10, "recent")
+	}},
+
 	{"replay fails with one faulty node", []string{"replay_failed"}, func(h *testHistory) {
 		h.lines["recent"]["error"] = "unavailable"
 		h.appendLine("fault", 9, object{"node": 0, "end_ns": nil})

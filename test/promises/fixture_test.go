@@ -24,7 +24,8 @@ var fileNames = map[string]string{
 	"run": "run", "camera": "run", "revoke": "run", "node": "run", "fault": "run", "crash": "run",
 	"capture": "cameras", "send": "cameras", "ack": "cameras", "session": "cameras", "refusal": "cameras", "keyframe_request": "cameras",
 	"subscribe": "viewers", "gap": "viewers", "deliver": "viewers", "sample": "viewers",
-	"replay": "replays", "replay_frame": "replays", "replay_gap": "replays",
+	"replay": "replays", "replay_frame": "replays", "replay_gap": "replays", "footage_request": "replays",
+	"link_fault": "run", "alert": "consoles", "console": "consoles", "console_alert": "consoles", "timeline": "timelines", "timeline_range": "timelines",
 }
 
 func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
@@ -84,7 +85,7 @@ func (h *testHistory) skipFrames(start, end int) object {
 }
 
 func (h *testHistory) encodeFiles(t testing.TB) fstest.MapFS {
-	files := fstest.MapFS{"run.jsonl": {}, "cameras.jsonl": {}, "viewers.jsonl": {}, "replays.jsonl": {}}
+	files := fstest.MapFS{"run.jsonl": {}, "cameras.jsonl": {}, "viewers.jsonl": {}, "replays.jsonl": {}, "consoles.jsonl": {}, "timelines.jsonl": {}}
 	for _, label := range h.labels {
 		if fields := h.lines[label]; fields != nil {
 			encoded, err := json.Marshal(fields)
@@ -158,4 +159,27 @@ func (h *testHistory) addRecordedAudio() {
 // setEstimatedTime makes one frame's replayed time 2 s early, and flags it as estimated.
 func (h *testHistory) setEstimatedTime(uncertaintyMs int) {
 	maps.Copy(h.lines["final 3"], object{"capture_utc_us": 1_000_000, "estimated": true, "uncertainty_ms": uncertaintyMs})
+}
+
+// addAlert adds an alert that is acknowledged, and that one connected console shows.
+func (h *testHistory) addAlert() {
+	h.addLine("alert", "alert", 3, object{"ack_ns": convertSeconds(3.5)})
+	h.addLine("console", "console", 0, object{"end_ns": convertSeconds(21), "connected": true})
+	h.addLine("console_alert", "console_alert", 3.2, object{"shown": true})
+}
+
+// addTimeline adds node 0's answer, at 10 s, which gives frames 3 to 6 the state.
+func (h *testHistory) addTimeline(state string) {
+	h.appendLine("timeline", 10, object{"answer_ns": convertSeconds(10.1)})
+	h.appendLine("timeline_range", 0, object{"start_utc_us": 2_500_000, "end_utc_us": 6_500_000, "state": state})
+}
+
+// pauseNodes makes six nodes in three sites, and pauses the given ones from 9 s to 12 s.
+func (h *testHistory) pauseNodes(nodes ...int) {
+	for node := 1; node < 6; node++ {
+		h.appendLine("node", 0, object{"node": node, "site": node / 2})
+	}
+	for _, node := range nodes {
+		h.appendLine("fault", 9, object{"node": node, "fault": "node_pause", "end_ns": convertSeconds(12)})
+	}
 }

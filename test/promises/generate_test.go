@@ -29,3 +29,15 @@ func TestGeneratedScenariosAreValidRepeatableAndMixEveryEventType(t *testing.T) 
 		require.LessOrEqual(t, diskLossCount, 1, "seed %d", seed)
 	}
 }
+
+func TestGeneratedSiteScenariosAreValidAndRepeatable(t *testing.T) {
+	for seed := range uint64(100) {
+		encoded, err := GenerateSiteScenario(seed)
+		require.NoError(t, err)
+		repeated, err := GenerateSiteScenario(seed)
+		require.NoError(t, err)
+		require.Equal(t, encoded, repeated, "seed %d", seed)
+		_, err = scenario.Parse(encoded)
+		require.NoError(t, err, "seed %d", seed)
+	}
+}

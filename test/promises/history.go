@@ -32,6 +32,12 @@ type History struct {
 	cameras       []*camera
 	subscriptions []*subscription
 	replays       []*replay
+
+	linkFaults      []line
+	alerts          []line
+	consoles        []*console
+	timelines       []*timeline
+	footageRequests []footageRequest
 }
 
 type camera struct {
@@ -188,43 +194,6 @@ func (h *History) iterateFrames(yield func(*frame) bool) {
 			}
 		}
 	}
-}
-
-// nodeRecoveryTime is how long a node still counts as faulty after the end of its fault. A history
-// has the time at which a node was restarted, and not the time at which it was ready.
-const nodeRecoveryTime = 3 * time.Second
-
-// countFaultyNodes returns the number of nodes that had a fault in any part of [start, end].
-func (h *History) countFaultyNodes(start, end time.Duration) int {
-	faultyNodes := map[int]bool{}
-	for _, fault := range h.faults {
-		if fault.Time <= end && h.findRecoveryStart(fault) >= start-nodeRecoveryTime {
-			faultyNodes[fault.Node] = true
-		}
-	}
-	return len(faultyNodes)
-}
-
-// findRecoveryStart returns the end of fault, unless it is a kill during which a majority of the nodes was absent at once.
-// The restarted node then finds no leader, and answers nothing until the last of three voters is back, or four of five.
-func (h *History) findRecoveryStart(fault line) time.Duration {
-	const minNodesForFiveVoters = 5
-	if len(h.nodes) >= minNodesForFiveVoters || fault.Fault != "node_kill" {
-		return fault.End
-	}
-	recoveryStart := fault.End
-	for _, other := range h.faults {
-		absentNodes, lastReturn := map[int]bool{}, fault.End
-		for _, absence := range h.faults {
-			if absence.Fault != "node_degrade" && absence.Time <= other.Time && other.Time < absence.End && absence.End != never {
-				absentNodes[absence.Node], lastReturn = true, max(lastReturn, absence.End)
-			}
-		}
-		if fault.Time <= other.Time && other.Time < fault.End && 2*len(absentNodes) > len(h.nodes) {
-			recoveryStart = max(recoveryStart, lastReturn)
-		}
-	}
-	return recoveryStart
 }
 
 // gapKind is the track of a replay's gap and its timeline state.

@@ -57,6 +57,18 @@ type line struct {
 	PlayoutDelay    time.Duration `json:"playout_delay_ns"`
 	Estimated       bool          `json:"estimated"`
 	UncertaintyMs   uint32        `json:"uncertainty_ms"`
+
+	Site      int           `json:"site"`
+	Sites     [2]int        `json:"sites"`
+	Alert     int           `json:"alert"`
+	Ack       time.Duration `json:"ack_ns"`
+	Console   int           `json:"console"`
+	Connected bool          `json:"connected"`
+	Shown     bool          `json:"shown"`
+	Timeline  int           `json:"timeline"`
+	Answer    time.Duration `json:"answer_ns"`
+	State     string        `json:"state"`
+	Complete  time.Duration `json:"complete_ns"`
 }
 
 func (l *line) getIdentity() identity { return identity{l.Sequence, l.Hash, l.Keyframe} }
@@ -67,11 +79,14 @@ type reader struct {
 	camerasByID       map[int]*camera
 	subscriptionsByID map[int]*subscription
 	replaysByID       map[int]*replay
+	consolesByID      map[int]*console
+	timelinesByID     map[int]*timeline
 }
 
 // ReadHistory reads the directory that `fieldcam sim --history` wrote.
 func ReadHistory(directory fs.FS) (*History, error) {
 	r := reader{camerasByID: map[int]*camera{}, subscriptionsByID: map[int]*subscription{}, replaysByID: map[int]*replay{}}
+	r.consolesByID, r.timelinesByID = map[int]*console{}, map[int]*timeline{}
 	if err := readLines(directory, "run.jsonl", r.addRunLine); err != nil {
 		return nil, err
 	}
@@ -81,11 +96,21 @@ func ReadHistory(directory fs.FS) (*History, error) {
 	err := errors.Join(
 		readLines(directory, "cameras.jsonl", r.addCameraLine),
 		readLines(directory, "viewers.jsonl", r.addViewerLine),
-		readLines(directory, "replays.jsonl", r.addReplayLine))
+		readLines(directory, "replays.jsonl", r.addReplayLine),
+		ignoreAbsence(readLines(directory, "consoles.jsonl", r.addConsoleLine)),
+		ignoreAbsence(readLines(directory, "timelines.jsonl", r.addTimelineLine)))
 	if err != nil {
 		return nil, err
 	}
 	return &r.History, nil
+}
+
+// ignoreAbsence accepts the history of a release that did not write a file.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func readLines(directory fs.FS, name string, addLine func(*line) error) error {
@@ -99,7 +124,7 @@ func readLines(directory fs.FS, name string, addLine func(*line) error) error {
 	var parsed line
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		// A JSON null leaves its field unchanged.
-		parsed = line{End: never, Success: never, Track: trackVideo}
+		parsed = line{End: never, Success: never, Ack: never, Complete: never, Track: trackVideo}
 		err := json.Unmarshal(scanner.Bytes(), &parsed)
 		if err == nil {
 			err = addLine(&parsed)
@@ -144,6 +169,8 @@ func (r *reader) addRunLine(l *line) error {
 		r.nodes = append(r.nodes, *l)
 	case "fault":
 		r.faults = append(r.faults, *l)
+	case "link_fault":
+		r.linkFaults = append(r.linkFaults, *l)
 	case "crash":
 		r.crashes = append(r.crashes, *l)
 	}
@@ -227,6 +254,10 @@ func (r *reader) addReplayLine(l *line) error {
 			}
 			r.replaysByID[p.id] = p
 			r.replays = append(r.replays, p)
+		})
+	case "footage_request":
+		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
+			r.footageRequests = append(r.footageRequests, footageRequest{replay: p, time: l.Time, completedAt: l.Complete})
 		})
 	case "replay_gap":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {

@@ -18,6 +18,7 @@ import (
 
 var (
 	seedRange       = flag.String("seeds", "", "seeds of TestRandomScenarios, as FIRST..LAST")
+	hasSites        = flag.Bool("sites", false, "generate scenarios with three sites, consoles and upload policies")
 	scale           = flag.Float64("scale", 0.1, "scale of the random scenarios; 1 is about 200 cameras")
 	outputDirectory = flag.String("output", "", "directory that keeps each seed's scenario and report, and a failed seed's history and logs")
 	keepsHistories  = flag.Bool("keep", false, "keep the history and logs of passed seeds too")
@@ -29,7 +30,22 @@ var (
 const exitInvalidRun = 3
 
 func TestShortRunKeepsPromises(t *testing.T) {
+	t.Parallel()
 	runScenario(t, filepath.Join("testdata", "short.json"), 1, t.TempDir())
+}
+
+func TestShortRunWithSitesKeepsPromises(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runScenario(t, filepath.Join("testdata", "sites.json"), 1, directory)
+	var report map[string]any
+	content, err := os.ReadFile(filepath.Join(directory, "report.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &report)))
+	for section, field := range map[string]string{
+		"console": "position_age_ms", "alerts": "delay_ms", "request": "bound_ratio", "uplink": "idle_kbps", "sites": "traffic_ratio", "cost": "imbalance",
+	} {
+		assert.NotNil(t, report[section].(map[string]any)[field], "%s.%s", section, field)
+	}
 }
 
 func TestRandomScenarios(t *testing.T) {
@@ -49,7 +65,11 @@ func TestRandomScenarios(t *testing.T) {
 			t.Parallel()
 			directory := filepath.Join(rootDirectory, name)
 			require.NoError(t, errors.Join(os.RemoveAll(directory), os.MkdirAll(directory, 0o755)))
-			scenario, err := GenerateScenario(seed)
+			generate := GenerateScenario
+			if *hasSites {
+				generate = GenerateSiteScenario
+			}
+			scenario, err := generate(seed)
 			require.NoError(t, err)
 			scenarioPath := filepath.Join(directory, "scenario.json")
 			require.NoError(t, os.WriteFile(scenarioPath, scenario, 0o644))

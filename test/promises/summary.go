@@ -54,7 +54,7 @@ func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
 		if f := s.camera.findMatch(previous.identity); f != nil {
 			start = max(f.capturedAt, previous.time-maxStallDuration)
 		}
-		if h.countFaultyNodes(start, next.time) < 2 {
+		if h.countFailures(start, next.time) < 2 {
 			summary.SteadyGapCount++
 		}
 	}
@@ -62,7 +62,7 @@ func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
 	for i := 1; i < len(pictures); i++ {
 		capturedAt, replacedAt := pictures[i-1].capturedAt, pictures[i].decodableAt
 		// The cached GOP that a join receives is older than the request.
-		if capturedAt >= s.start && replacedAt-capturedAt > summary.SteadyPeakAge && h.countFaultyNodes(capturedAt, replacedAt) < 2 {
+		if capturedAt >= s.start && replacedAt-capturedAt > summary.SteadyPeakAge && h.countFailures(capturedAt, replacedAt) < 2 {
 			summary.SteadyPeakAge, summary.SteadyPeakTime = replacedAt-capturedAt, replacedAt
 		}
 	}
