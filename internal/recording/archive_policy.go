@@ -13,8 +13,11 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// mergesPerCommit keeps holds of the largest size within control.MaxCommitBytes.
-const mergesPerCommit = 16
+// maxMergesPerCommit and maxMergedBytes leave room in a commit for the origins, and for one hold of the largest size.
+const (
+	maxMergesPerCommit = 1024
+	maxMergedBytes     = 1 << 20
+)
 
 // Origins dates the entries of the control state in the lineages before its last restore.
 type Origins interface {
@@ -107,7 +110,13 @@ func (s *Service) mergePolicy(ctx context.Context, archived archive.Policy) erro
 		}
 	}
 	slices.Reverse(changes) // A rule must not apply before the holds and cameras do.
-	for batch := range slices.Chunk(changes, mergesPerCommit) {
+	for len(changes) > 0 {
+		count := 0
+		for size := 0; count < min(len(changes), maxMergesPerCommit) && size < maxMergedBytes; count++ {
+			size += changes[count].Size()
+		}
+		batch := changes[:count]
+		changes = changes[count:]
 		ops := slices.Concat(batch, origins.NewOriginOps(batch, originByKey), []control.Op{lastHoldSchema.PutOp("", "")})
 		if _, err := s.config.Control.Commit(ctx, ops...); err != nil {
 			return err

@@ -32,6 +32,13 @@ func (s *Service) HasKnownFootage(camera media.CameraID) bool {
 	return isArchived || s.IsInCatalog(camera)
 }
 
+// mayBeArchived is false if the last comparison of inventories found no object of camera.
+func (s *Service) mayBeArchived(camera media.CameraID) bool {
+	view := s.latest.Load()
+	_, isArchived := view.archivedCameras[camera]
+	return isArchived || s.getArchiveRevision() != 0 && view.archivedCameras == nil
+}
+
 // HasRecorded is HasKnownFootage, but asks the other subclusters, and the archive while a restore is unconfirmed. It then fails
 // until a node has built its index.
 func (s *Service) HasRecorded(ctx context.Context, camera media.CameraID) (bool, error) {

@@ -46,7 +46,7 @@ func TestExportOfSeveralCamerasVerifies(t *testing.T) {
 	require.Equal(t, 63, manifest.Cameras[0].Files[0].FrameCount)
 	require.False(t, manifest.Cameras[0].PendingBackfill)
 	require.Equal(t, 36, manifest.Cameras[1].Files[0].FrameCount)
-	pending := media.TimeRange{Start: second.Time(29) + 1, End: second.Time(60)}
+	pending := media.TimeRange{Start: second.Time(28) + 1, End: second.Time(60)}
 	require.Equal(t, []export.Gap{
 		{TimeRange: pending, State: export.StateNotUploaded}, {TimeRange: pending, State: export.StateNotUploaded, Track: media.TrackEvent},
 	}, manifest.Cameras[1].Gaps)

@@ -99,3 +99,23 @@ func TestFrameIntervalBesideExpiredFootageIsNotLost(t *testing.T) {
 	}
 	assert.Equal(t, expected, c.buildTimeline(hole), "a hold that lacks three frames")
 }
+
+// One holder has cut its span at the deleted picture. The other has reloaded exact times, which begin with a position from before it.
+func TestPositionBesideADeletedPictureDoesNotHideItsGap(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 40)
+	deleted := frames[18]
+	frames[19].CaptureTime = deleted.CaptureTime.Add(-storetest.FrameInterval / 3)
+	for i := 20; i < len(frames); i++ {
+		frames[i].CaptureTime = stream.Time(i - 1)
+	}
+	exact := collectSpans(frames[:18], frames[19:])
+	for _, readable := range []store.SpanSet{exact, collectSpans(frames).Remove(store.NewSpan(&deleted)).Add(exact...)} {
+		c := coverage{isComplete: true, isExhaustive: true, readable: readable, deletedBefore: deleted.CaptureTime + 1}
+		timeline := c.buildTimeline(stream.Times(10, 30))
+		require.Len(t, timeline, 3)
+		require.Equal(t, StateExpired, timeline[1].State)
+		require.True(t, timeline[1].Contains(deleted.CaptureTime), "%v", timeline)
+	}
+}

@@ -22,7 +22,7 @@ import (
 // Limits of legal holds. Lengths are in bytes.
 const (
 	MaxHolds            = 100_000
-	MaxHoldCameras      = 40_000
+	MaxHoldCameras      = 250_000
 	MaxCaseNumberLength = 200
 	MaxNoteLength       = 4000
 )
@@ -234,7 +234,7 @@ func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
 	group.SetLimit(maxConcurrentTimelines)
 	for i, camera := range hold.Cameras {
 		known := getExcerpt(camera)
-		mayHaveLoss := s.getArchiveRevision() != 0 || known.isPartial || len(known.Missing) > 0 ||
+		mayHaveLoss := s.mayBeArchived(camera) || known.isPartial || len(known.Missing) > 0 ||
 			slices.ContainsFunc(listSpanTimes(known.Readable, media.SeriesEvent), hold.Overlaps) ||
 			slices.ContainsFunc(classifySpans(known.Readable.Overlapping(media.SeriesMain.Sequences()), nil).holes, hold.Overlaps)
 		if !mayHaveLoss && max(policy(camera).Before, known.ExpiredBefore) <= hold.Start {

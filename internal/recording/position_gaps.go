@@ -142,7 +142,7 @@ func (f *positionGapFinder) findGap(ctx context.Context, claim uploadClaim) Posi
 	}
 	switch {
 	case hasExpired(known.ExpiredBefore),
-		s.getArchiveRevision() != 0 && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
+		s.mayBeArchived(camera) && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
 		return PositionsExpired
 	case claim.HasNoContact:
 		return PositionsNoContact
@@ -164,7 +164,7 @@ func (f *positionGapFinder) findLoss(ctx context.Context, camera media.CameraID,
 	sharedKeyTimes := listTimesBefore(registration.SharedKeyEnd)
 	var archived archive.Summary
 	cataloged := listTimesBefore(cmp.Or(f.observedAt, allTimes.End).Add(-backlogReportDelay))
-	if s.getArchiveRevision() != 0 && len(subtractRanges(times, cataloged, listSpanTimes(known.Readable, media.SeriesMain))) > 0 {
+	if s.mayBeArchived(camera) && len(subtractRanges(times, cataloged, listSpanTimes(known.Readable, media.SeriesMain))) > 0 {
 		archived = fetchArchived()
 	}
 	readable := archived.Camera.Spans.Add(known.Readable...)

@@ -23,7 +23,7 @@ func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
 	for index := range c.nodes {
 		frames, gaps := c.collectReplay(index, stream.Times(27, 85))
 		require.Equal(t, slices.Concat(stream.Frames(20, 50), stream.Frames(63, 85)), frames)
-		require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(49) + 1, End: stream.Time(63)}, StateNotUploaded}}, gaps)
+		require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(48) + 1, End: stream.Time(63)}, StateNotUploaded}}, gaps)
 	}
 	frames, _ := c.collectReplay(0, stream.Times(65, 72))
 	require.Equal(t, stream.Frames(65, 72), frames, "the keyframe is not uploaded")

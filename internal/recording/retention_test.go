@@ -1,7 +1,9 @@
 package recording
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -95,4 +97,22 @@ func TestInvalidHoldsAndRulesAreRefused(t *testing.T) {
 	require.Equal(t, []RetentionRule{{"odd", time.Hour}}, service.ListRetention())
 	require.NoError(t, service.SetRetention(t.Context(), RetentionRule{Group: "odd"}))
 	require.Empty(t, service.ListRetention())
+}
+
+func TestHoldOfTheLargestSizeFitsOneCommit(t *testing.T) {
+	t.Parallel()
+	c, cameras := startCluster(t, 1, Config{}), make([]media.CameraID, MaxHoldCameras+1)
+	for i := range cameras {
+		cameras[i] = media.CameraID(10_000_000 + i)
+	}
+	hold := Hold{CaseNumber: "1", Cameras: cameras, TimeRange: storetest.NewStream(1).Times(0, 10), Note: strings.Repeat("<", MaxNoteLength)}
+	_, err := c.nodes[0].AddHold(t.Context(), hold)
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	hold.Cameras, hold.IntactTimes = cameras[1:], map[media.CameraID][]media.TimeRange{}
+	for _, camera := range cameras[:maxIntactRanges] {
+		hold.IntactTimes[camera] = []media.TimeRange{{Start: hold.Start + 1, End: hold.End + 1}}
+	}
+	auditedIDs, err := json.Marshal(hold.Cameras) // The API adds them to the commit.
+	require.NoError(t, err)
+	require.Less(t, holdSchema.PutOp("", hold).Size()+len(auditedIDs), control.MaxCommitBytes-maxMergedBytes)
 }

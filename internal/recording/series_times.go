@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -19,6 +20,7 @@ type seriesTimes struct {
 
 // classifySpans takes the spans of one series and the pauses that each incarnation has reported within them.
 func classifySpans(spans store.SpanSet, pauses map[media.Incarnation][]media.TimeRange) (times seriesTimes) {
+	spans = trimPositionsAtHoles(spans)
 	savedByIncarnation := map[media.Incarnation][]media.TimeRange{}
 	// lastMediaEnd is the end of the latest frame other than a position, or zero after missing sequences.
 	var lastMediaEnd media.Timestamp
@@ -48,6 +50,25 @@ func classifySpans(spans store.SpanSet, pauses map[media.Incarnation][]media.Tim
 		times.saved = append(times.saved, saved...)
 	}
 	return times
+}
+
+// trimPositionsAtHoles returns spans without the short margins that only positions give them beside missing sequences. A position can be
+// slightly older or newer than a picture that is missing, whose time would then count as saved.
+func trimPositionsAtHoles(spans store.SpanSet) store.SpanSet {
+	spans = slices.Clone(spans)
+	for i := 1; i < len(spans); i++ {
+		previous, next := &spans[i-1], &spans[i]
+		if previous.Sequences.End == next.Sequences.Start || previous.Sequences.Start.Incarnation() != next.Sequences.Start.Incarnation() {
+			continue
+		}
+		if previous.HasVideo() && findSavedTimes(*previous).End > previous.Video.End {
+			previous.Time.End = previous.Video.End
+		}
+		if next.HasVideo() && findSavedTimes(*next).Start < next.Video.Start {
+			next.Time.Start = next.Video.Start
+		}
+	}
+	return spans
 }
 
 // addBoundary classifies the time between two spans that are adjacent in sequence order.

@@ -45,9 +45,13 @@ func TestGapStates(t *testing.T) {
 			StateUnavailable},
 	} {
 		test.coverage.readable = collectSpans(stream.Frames(0, 20), test.after)
+		savedEnd := stream.Time(19) + 1
+		if test.after[0].Sequence == afterHole[0].Sequence {
+			savedEnd = stream.Time(18) + 1 // The position at index 19 may have overtaken a missing picture.
+		}
 		require.Equal(t, []Interval{
-			{media.TimeRange{Start: stream.Time(5), End: stream.Time(19) + 1}, StateSaved},
-			{media.TimeRange{Start: stream.Time(19) + 1, End: stream.Time(100)}, test.expected},
+			{media.TimeRange{Start: stream.Time(5), End: savedEnd}, StateSaved},
+			{media.TimeRange{Start: savedEnd, End: stream.Time(100)}, test.expected},
 			{stream.Times(100, 110), StateSaved},
 		}, test.coverage.buildTimeline(stream.Times(5, 110)), name)
 	}
