@@ -144,6 +144,8 @@ type CameraViewUpdate struct {
 	RemovedUnits []CameraID `json:"removed_units,omitempty"`
 	// Cells, unless nil, replaces the previous cells. It is empty while the area has at most MaxViewUnitCount cameras.
 	Cells []UnitCell `json:"cells,omitzero"`
+	// Complete is set once, in the update with which the console has all that its view selects.
+	Complete bool `json:"complete,omitempty"`
 	// Partial is set in every update while the node reaches no index node. Only its own cameras are then current.
 	Partial bool `json:"partial,omitempty"`
 	// NoQuorum is set in every update while the node has no quorum.

@@ -104,7 +104,7 @@ func parseViewRequest(message []byte) (view client.CameraView, err error) {
 func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.Conn, requests <-chan client.CameraView) error {
 	view := s.Directory.OpenView()
 	defer view.Close()
-	var request client.CameraView
+	var request *client.CameraView
 	heartbeat := time.NewTimer(client.ViewHeartbeatInterval)
 	defer heartbeat.Stop()
 	for grant, writtenAt := c.principal.Grant, (time.Time{}); ; {
@@ -113,8 +113,9 @@ func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.
 			return err
 		}
 		if !slices.Equal(principal.Groups, grant.Groups) {
-			grant = principal.Grant
-			view.SetRequest(request, grant)
+			if grant = principal.Grant; request != nil {
+				view.SetRequest(*request, grant)
+			}
 		}
 		update, updated := view.BuildUpdate()
 		// A heartbeat that is nearly due goes with this round, so that a console gets one message per round.
@@ -127,8 +128,9 @@ func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.
 			heartbeat.Reset(client.ViewHeartbeatInterval)
 		}
 		select {
-		case request = <-requests:
-			view.SetRequest(request, grant)
+		case next := <-requests:
+			request = &next
+			view.SetRequest(next, grant)
 		case <-updated:
 		case <-heartbeat.C:
 		case <-ctx.Done():

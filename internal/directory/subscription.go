@@ -109,6 +109,10 @@ func (d *Directory) runSubscription(ctx context.Context) {
 	}
 }
 
+func (s *subscription) isLoading(camera media.CameraID) bool {
+	return s.cameras[camera] == nil || s.cameras[camera].changedAt == 0
+}
+
 func (s *subscription) notifyViews() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -23,7 +23,7 @@ type ViewUpdate struct {
 
 // IsEmpty reports whether u is only a heartbeat.
 func (u *ViewUpdate) IsEmpty() bool {
-	return len(u.Cameras)+len(u.RemovedCameras)+len(u.Units)+len(u.RemovedUnits)+len(u.Cells) == 0 && u.Page == nil && u.Groups == nil
+	return len(u.Cameras)+len(u.RemovedCameras)+len(u.Units)+len(u.RemovedUnits)+len(u.Cells) == 0 && u.Page == nil && u.Groups == nil && !u.Complete
 }
 
 // sentUnit is a unit that a console has.
@@ -57,6 +57,8 @@ type View struct {
 	// checkedRevision is the registry's as of which the rights and names were checked, unless isUnchecked is set.
 	checkedRevision control.Revision
 	isUnchecked     bool
+	// isComplete is set once the console has had all of one request.
+	hasRequest, isComplete bool
 }
 
 // OpenView returns a View that shows nothing. Close releases it.
@@ -81,7 +83,7 @@ func (v *View) SetRequest(request client.CameraView, grant auth.Grant) {
 	s := &v.directory.subscription
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if v.request, v.grant, v.isUnchecked = request, grant, true; request.List == nil {
+	if v.request, v.grant, v.isUnchecked, v.hasRequest = request, grant, true, true; request.List == nil {
 		v.sentPage = nil
 	}
 	wait.Notify(s.wake)
@@ -144,8 +146,15 @@ func (v *View) BuildUpdate() (update ViewUpdate, updated <-chan struct{}) {
 	v.addPage(s, &update)
 	v.addCameras(s, &update, needsCheck)
 	v.addArea(s, &update, needsCheck)
-	update.Partial = s.isPartial
+	if update.Partial = s.isPartial; !v.isComplete && v.hasRequest && v.hasWholeRequest(s) {
+		v.isComplete, update.Complete = true, true
+	}
 	return update, s.updated
+}
+
+func (v *View) hasWholeRequest(s *subscription) bool {
+	return (v.request.List == nil || v.sentPage != nil) && (v.request.Area == nil || v.sentArea != nil && v.sentArea.changedAt != 0) &&
+		!slices.ContainsFunc(v.request.Cameras, s.isLoading)
 }
 
 // findAllowed returns nil for a camera that the console may not see. This node's registry decides, since the index node's may lag.
@@ -167,8 +176,7 @@ func (v *View) addGroups(update *ViewUpdate) {
 
 // addPage sends a new page together with the descriptions of its cameras.
 func (v *View) addPage(s *subscription, update *ViewUpdate) {
-	isLoading := func(id media.CameraID) bool { return s.cameras[id] == nil || s.cameras[id].changedAt == 0 }
-	if _, search := v.findSearch(s); search != nil && search.page != nil && search.page != v.sentPage && !slices.ContainsFunc(search.page.IDs, isLoading) {
+	if _, search := v.findSearch(s); search != nil && search.page != nil && search.page != v.sentPage && !slices.ContainsFunc(search.page.IDs, s.isLoading) {
 		v.sentPage, update.Page = search.page, search.page
 	}
 }

@@ -66,8 +66,8 @@ test("the list filters 4,000 cameras and keeps names as text", async (t) => {
   await page.getByLabel("State").selectOption("");
   await page.getByLabel("Search cameras").fill("drone");
   await page.keyboard.press("Enter");
-  assert.deepEqual(await listTileNames(page), [MARKUP_NAME]);
   await page.getByText("Camera offline").waitFor();
+  assert.deepEqual(await listTileNames(page), [MARKUP_NAME]);
 });
 
 test("the keyboard controls the wall, and the URL holds it", async (t) => {
@@ -101,6 +101,7 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
   await tile.locator.getByText(/\d\d:\d\d:\d\d C[SD]T/).waitFor();
   await tile.locator.getByRole("button", { name: "Add the nearest cameras" }).click();
   await page.getByText("Nearest to Unit 214").waitFor();
+  await page.locator(".tile").nth(3).waitFor();
   const names = await listTileNames(page);
   assert.deepEqual(names, (await page.locator("#camera-list strong").allTextContents()).slice(0, 4));
 

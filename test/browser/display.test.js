@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
+import { mockFleet } from "./harness/mock-fleet.js";
 
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
@@ -35,12 +36,6 @@ async function raiseAlert(testContext, cameraId, fields) {
   const alert = await cluster.requestJSON("POST", `/cameras/${cameraId}/events`, { kind: "alert", ...fields });
   testContext.after(() => cluster.requestJSON("POST", `/cameras/${cameraId}/events/${alert.id}/acknowledge`));
   return alert;
-}
-
-/** Replaces the camera list by the result of listCameras, with IDs from 1. */
-function routeCameras(page, listCameras) {
-  return page.route("**/api/v1/cameras", (route) =>
-    route.fulfill({ json: { cameras: listCameras().map((camera, index) => ({ id: index + 1, group: "patrol", state: "live", ...camera })) } }));
 }
 
 async function pickPlace(page) {
@@ -144,7 +139,7 @@ test("the map's answer is dated, is cleared by a seek, and is dropped if it come
   await page.keyboard.press("l");
   const features = [{ geometry: { coordinates: [0, 0] }, properties: { camera: 6, name: "Unit 216" } }];
   await Promise.all([page.waitForEvent("requestfinished", (request) => request.url().includes("radius_m")), routes[0].fulfill({ json: { features } })]);
-  await page.waitForResponse(/\/cameras$/);
+  await page.waitForResponse(/\/alarms$/);
   assert.deepEqual(await listWallIds(page), wallIds);
   assert.equal(await result.textContent(), "");
 });
@@ -153,7 +148,7 @@ test("a click on a moving vehicle opens all its cameras, and a search names a ca
   const placeCamera = (name, meters, ageMs) =>
     ({ name, position: { ...PLACE, latitude: PLACE.latitude + meters / METERS_PER_DEGREE }, position_time: new Date(Date.now() - ageMs) });
   const listCameras = () => [placeCamera("Front", 0, 0), placeCamera("Rear", -20, 1000), placeCamera("Other", 100, 1000), { name: "Indoors" }];
-  const page = await openConsole(t, "/", { prepare: (newPage) => routeCameras(newPage, listCameras) });
+  const page = await openConsole(t, "/", { prepare: (newPage) => mockFleet(newPage, listCameras) });
   await page.getByText("Indoors").waitFor();
   await pickPlace(page);
   await page.locator(".map canvas").click();
@@ -208,7 +203,7 @@ test("a replay does not report a gap in the stored sound while it plays the live
 
 test("the list's cursor stays on its camera when another leaves the list", async (t) => {
   let firstState = "live";
-  const page = await openConsole(t, "/", { prepare: (newPage) => routeCameras(newPage, () => [{ name: "A", state: firstState }, { name: "B" }, { name: "C" }]) });
+  const page = await openConsole(t, "/", { prepare: (newPage) => mockFleet(newPage, () => [{ name: "A", state: firstState }, { name: "B" }, { name: "C" }]) });
   await page.getByText("3 cameras").waitFor();
   await page.getByLabel("State").selectOption("live");
   await page.getByLabel("Search cameras").press("ArrowDown");

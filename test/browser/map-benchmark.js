@@ -1,9 +1,11 @@
 // Measures the map's frame times while it is dragged and zoomed beside four live feeds.
 import { signInWithLink } from "./harness/browser.js";
+import { mockFleet } from "./harness/mock-fleet.js";
 import { Tile } from "./harness/tile.js";
 import { printResult } from "./harness/timing.js";
 
-const UNIT_COUNTS = [200, 4000, 40_000];
+/** A fuller view is drawn as cells. */
+const UNIT_COUNTS = [200, 2000];
 const DURATION_MS = 10_000;
 
 /** Returns a camera list in which the units drive in circles all over a county. The cluster has too few real cameras. */
@@ -16,7 +18,7 @@ function listMovingCameras(unitCount) {
       speed_mps: 12,
       heading_degrees: angle * 180 / Math.PI % 360,
     };
-    return { id: index + 1, name: `Car ${index + 1}`, group: "patrol", state: index % 10 === 9 ? "offline" : "live", position };
+    return { id: index + 1, name: `Car ${index + 1}`, group: "patrol", state: index % 10 === 9 ? "offline" : "live", position, position_time: new Date() };
   });
 }
 
@@ -44,7 +46,7 @@ async function moveMap(page) {
 
 export async function measureMap({ cluster, page }) {
   for (const unitCount of UNIT_COUNTS) {
-    await page.route("**/api/v1/cameras", (route) => route.fulfill({ json: { cameras: listMovingCameras(unitCount) } }));
+    await mockFleet(page, () => listMovingCameras(unitCount));
     await page.goto(`${cluster.addresses[0]}/livez`);
     await signInWithLink(page, cluster, "/?cameras=1,2,3,4");
     await new Tile(page, 4).waitForMotion();

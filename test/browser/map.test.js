@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, readUrl, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
+import { mockFleet } from "./harness/mock-fleet.js";
 
 const MAX_TILE_ZOOM = 12;
 /** Exceeds the delay after which the console repeats a read on another node. */
@@ -72,6 +73,7 @@ test("an address opens the nearest cameras", async (t) => {
   await findPlace(page, "Main");
   await page.getByRole("button", { name: MARKUP_ADDRESS }).click();
   await page.keyboard.press("Enter");
+  await page.getByText("The nearest is").waitFor();
   assert.deepEqual(await listTileNames(page), ["Unit 211", "Unit 212", "Unit 213", "Unit 214"]);
 });
 
@@ -93,6 +95,7 @@ test("in replay the map shows recorded positions and finds who was at a point", 
   await findPlace(page, "39.83° N, 98.58° W");
   await page.getByRole("button", { name: "Who was here then?" }).click();
   await page.getByText("1 camera within 300 m").waitFor();
+  await page.locator(".tile", { hasText: "Unit 211" }).waitFor();
   assert.deepEqual(await listTileNames(page), ["Unit 211"]);
   const listSearches = async (cameraId) =>
     (await cluster.requestJSON("GET", `/audit?action=positions.search&camera_id=${cameraId}`)).events.map((event) => event.detail);
@@ -106,10 +109,9 @@ const listResults = (page) => page.locator(".map-card li").allTextContents();
 
 /** Replaces the camera list. Each camera is `meters` north of INCIDENT, with a fix that is `ageMs` old. */
 function routeCameras(page, cameras) {
-  return page.route("**/api/v1/cameras", (route) => route.fulfill({ json: { cameras: cameras.map(({ meters, ageMs = 0, ...fields }, index) => ({
-    id: index + 1, group: "patrol", state: "live", ...fields,
-    position: { ...INCIDENT, latitude: INCIDENT.latitude + meters / 111_195 }, position_time: new Date(Date.now() - ageMs),
-  })) } }));
+  return mockFleet(page, () => cameras.map(({ meters, ageMs = 0, ...fields }) => ({
+    ...fields, position: { ...INCIDENT, latitude: INCIDENT.latitude + meters / 111_195 }, position_time: new Date(Date.now() - ageMs),
+  })));
 }
 
 function runClient(...parameters) {
@@ -130,12 +132,13 @@ test("every camera state of the OpenAPI document has a label and a filter, and c
   }
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Watch the nearest" }).click();
+  await page.getByText("The nearest is").waitFor();
   assert.deepEqual(await listTileNames(page), ["unknown", "no_video", "rate_limited", "weak_link"]);
 });
 
 test("figures that are unknown are not shown as zero", async (t) => {
   const page = await openTestPage(t, browser);
-  await page.route("**/api/v1/cameras", (route) => route.abort());
+  await page.routeWebSocket("**/api/v1/camera-view", (socket) => socket.close());
   await signInWithLink(page, cluster);
   await page.getByText("not up to date").waitFor();
   assert.doesNotMatch(await page.locator(".camera-summary").textContent(), /0 cameras/);
@@ -155,7 +158,7 @@ test("a connected unit with an old fix is shown as last known, with its age", as
   await page.getByText("2 cameras").waitFor();
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Watch the nearest" }).click();
-  assert.match(await page.locator(".map-card").textContent(), /The nearest is Street, 500 m away\./);
+  await page.getByText("The nearest is Street, 500 m away.").waitFor();
   assert.deepEqual(await listResults(page), ["Tunnel 0 m, last known 11 min ago", "Street 500 m"]);
   await page.getByRole("button", { name: "Remove the point" }).click();
   await page.getByRole("button", { name: "Zoom the map in" }).click();

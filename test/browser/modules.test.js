@@ -2,37 +2,11 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { getDistance, indexCameras, searchCameras, sortByDistance } from "../../web/console/camera-search.js";
+import { getDistance, sortByDistance } from "../../web/console/camera-search.js";
 import { raceAddresses } from "../../web/lib/async.js";
 import { parseAudioPacket } from "../../web/player/audio-packet.js";
 import { convertToAnnexB, listPrimerFrames, parseCoding } from "../../web/player/h264.js";
 import { parseFrame, RecordParser } from "../../web/stream/records.js";
-
-test("search ignores case, accents and punctuation, and puts whole numbers first", () => {
-  const names = ["Unit-214", "Engine 1214", "Unit 30", "Unit 4", "Cañón drone"];
-  const cameras = indexCameras(names.map((name) => ({ name, group: name.startsWith("Unit") ? "patrol" : "fire", state: "live" })));
-  const expectedNames = {
-    214: ["Unit-214", "Engine 1214"],
-    UNIT214: ["Unit-214"],
-    " #214  fire ": ["Engine 1214"],
-    canon: ["Cañón drone"],
-    patrol: ["Unit 4", "Unit 30", "Unit-214"],
-    "(boat": [],
-  };
-  for (const [query, expected] of Object.entries(expectedNames)) {
-    assert.deepEqual(searchCameras(cameras, { query, group: "", state: "" }).map(({ name }) => name), expected, query);
-  }
-});
-
-test("indexing with an earlier result equals indexing without one", () => {
-  let previousById = new Map();
-  for (const rows of [["B:x", "A:x", "C:x"], ["B:y", "A:x", "C:x"], ["B:y", "A:x"], ["B:y", "D:x"], ["B:y", "D:x", "A:x"]]) {
-    const cameras = rows.map((row, id) => ({ id, name: row[0], group: row[2] }));
-    const indexed = indexCameras(structuredClone(cameras), previousById);
-    assert.deepEqual(indexed, indexCameras(cameras));
-    previousById = new Map(indexed.map((camera) => [camera.id, camera]));
-  }
-});
 
 test("distances are great-circle distances", () => {
   const origin = { latitude: 60, longitude: 179.9 };

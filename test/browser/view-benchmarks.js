@@ -64,9 +64,8 @@ export async function measureViews(context) {
     ], { cameras: cameraCount });
 
     await page.evaluate(() => (window.probes.longTasksMs = [0]));
-    await page.waitForResponse(/\/cameras$/);
-    await setTimeout(1000);
-    printResult("longest task of a list refresh, or 0 below 50 ms", [await page.evaluate(() => Math.max(...window.probes.longTasksMs))], { cameras: cameraCount });
+    await setTimeout(3000);
+    printResult("longest task in 3 s of list updates, or 0 below 50 ms", [await page.evaluate(() => Math.max(...window.probes.longTasksMs))], { cameras: cameraCount });
   }
 }
 

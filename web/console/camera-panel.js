@@ -3,27 +3,38 @@ import { setCameraName } from "../lib/camera-name.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatBytes, formatCount, formatDistance } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
-import { getDistance, hasBacklog, searchCameras, sortByDistance } from "./camera-search.js";
+import { getDistance, hasBacklog, MIN_BACKLOG_BYTES } from "./camera-search.js";
 import { appendFixAge, CAMERA_STATES, describeCause, describeState, isConnected } from "./camera-state.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** @import { Camera } from "./camera-search.js" */
 
-/** The searchable list of cameras. */
+const MAX_SEARCH_LENGTH = 200;
+const STATUS_SUFFIXES = { loading: "", current: "", partial: " · only this node's cameras are up to date", outdated: " · not up to date" };
+
+/** @param {import("./camera-directory.js").Filter} filter */
+const formatFilter = ({ words, group, state, min_backlog_bytes: backlog, near }) => JSON.stringify([words, group, state, backlog, near].map((value) => value || ""));
+
+/** The list of cameras. The server searches, and sends the page that is in view. */
 export class CameraPanel {
   #directory;
   #layout;
   /** The camera by whose distance the list is sorted, or 0. */
   #originId = 0;
+  /** The filter of the rows in the list, as formatFilter gives it. */
+  #shownFilter = "";
+  /** @type {(() => void)[]} Keys that were pressed before the result of the typed search arrived. */
+  #pendingActions = [];
   #list = new VirtualList({
     id: "camera-list", label: "Cameras",
     renderRow: (row, /** @type {Camera} */ camera) => this.#renderRow(row, camera),
     onActivate: ({ id }, clickCount) =>
       (this.#layout.cameraIds.includes(id) && clickCount < 2 ? this.#layout.removeCamera(id) : this.#layout.addCameras([id])),
+    onRangeChange: () => this.#requestPage(),
   });
 
   #search = createElement("input", {
-    type: "search", placeholder: "Search cameras  ( / )", role: "combobox", autocomplete: "off", spellcheck: false,
+    type: "search", placeholder: "Search cameras  ( / )", role: "combobox", autocomplete: "off", spellcheck: false, maxLength: MAX_SEARCH_LENGTH,
     "aria-label": "Search cameras", "aria-controls": "camera-list", "aria-expanded": "true", "aria-activedescendant": this.#list.activeRowId,
     oninput: () => this.#applyFilter(0),
     onkeydown: (event) => this.#handleSearchKey(event),
@@ -52,6 +63,7 @@ export class CameraPanel {
     });
     layout.addObserver(() => this.#renderList());
     addEventListener("alertschange", () => this.#renderList());
+    this.#requestPage();
   }
 
   focusSearch() {
@@ -68,46 +80,68 @@ export class CameraPanel {
   /** @param {number} originId */
   #applyFilter(originId) {
     this.#originId = originId;
-    this.#renderList();
+    this.#pendingActions = [];
     this.#list.moveActiveRow(-Infinity);
+  }
+
+  #readFilter() {
+    const state = this.#state.value;
+    return {
+      words: this.#search.value.trim(), group: this.#group.value, near: this.#originId,
+      ...state === "backlog" ? { min_backlog_bytes: MIN_BACKLOG_BYTES } : { state },
+    };
+  }
+
+  #requestPage() {
+    this.#directory.setSearch({ ...this.#readFilter(), ...this.#list.getPageRange() });
+    this.#list.element.ariaBusy = String(this.#shownFilter !== formatFilter(this.#readFilter()));
   }
 
   /** @param {KeyboardEvent} event */
   #handleSearchKey(event) {
-    const camera = this.#list.getActiveItem();
     if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       event.preventDefault();
-      this.#list.moveActiveRow(event.key === "ArrowDown" ? 1 : -1);
-    } else if (event.key === "Enter" && camera) {
-      this.#layout.addCameras([camera.id]);
-      if (!event.shiftKey) this.#search.blur();
+      this.#runOnResult(() => this.#list.moveActiveRow(event.key === "ArrowDown" ? 1 : -1));
+    } else if (event.key === "Enter") {
+      this.#runOnResult(() => {
+        const camera = this.#list.getActiveItem();
+        if (camera) this.#layout.addCameras([camera.id]);
+        if (camera && !event.shiftKey) this.#search.blur();
+      });
     } else if (event.key === "Escape" && !this.#search.value) {
       this.#search.blur();
     }
   }
 
+  /** @param {() => void} action Runs once the list shows what was typed, so that it never takes a camera of an earlier search. */
+  #runOnResult(action) {
+    if (this.#shownFilter === formatFilter(this.#readFilter())) action();
+    else this.#pendingActions.push(action);
+  }
+
   #renderGroups() {
     const selected = this.#group.value;
-    const groups = [...new Set(["", selected, ...this.#directory.cameras.map((camera) => camera.group)])].sort();
+    const groups = [...new Set(["", selected, ...this.#directory.content.groups])].sort();
     if (groups.join() === [...this.#group.options].map((option) => option.value).join()) return;
     this.#group.replaceChildren(...groups.map((group) => new Option(group || "All groups", group, false, group === selected)));
   }
 
   #renderList() {
-    const { cameras, status } = this.#directory;
-    const origin = this.#directory.getCamera(this.#originId);
-    let matches = searchCameras(cameras, { query: this.#search.value, group: this.#group.value, state: this.#state.value });
-    let summary = formatCount(cameras.length, "camera");
-    if (cameras.length === 0 && status === "outdated") summary = "The list is unavailable";
-    if (matches.length < cameras.length) summary = `${matches.length.toLocaleString()} of ${summary}`;
-    if (origin?.position) {
-      matches = sortByDistance(matches, origin.position);
-      summary = appendFixAge(`Nearest to ${origin.name}`, origin);
-    }
-    setText(this.#summary, { loading: "Loading cameras…", current: summary, outdated: `${summary} · not up to date` }[status]);
+    const { content: { page }, status } = this.#directory;
+    const origin = this.#directory.getCamera(page?.search.near ?? 0);
+    let summary = status === "outdated" ? "The list is unavailable" : "Loading cameras…";
+    if (page) summary = (page.match_count < page.total_count ? `${page.match_count.toLocaleString()} of ` : "") + formatCount(page.total_count, "camera");
+    if (origin?.position) summary = appendFixAge(`Nearest to ${origin.name}`, origin);
+    setText(this.#summary, summary + STATUS_SUFFIXES[status]);
     this.#sortByNameButton.hidden = !origin?.position;
     this.#list.element.classList.toggle("outdated", status === "outdated");
-    this.#list.setItems(matches);
+    if (!page) return;
+    this.#list.setPage(page.ids.flatMap((id) => this.#directory.getCamera(id) ?? []), page.search.offset ?? 0, page.match_count);
+    if (this.#shownFilter !== formatFilter(page.search)) {
+      this.#shownFilter = formatFilter(page.search);
+      this.#list.moveActiveRow(-Infinity);
+    }
+    for (const action of this.#pendingActions.splice(0)) this.#runOnResult(action);
   }
 
   /**
@@ -122,7 +156,8 @@ export class CameraPanel {
       cause !== label && cause,
       distance < Infinity && camera.id !== this.#originId && appendFixAge(formatDistance(distance), camera),
       camera.group,
-      hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} to upload${isConnected(camera) ? "" : " at last contact"}`,
+      hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} ${camera.upload_deferred ? "only on the camera (one copy)" : "to upload"}`
+      + (isConnected(camera) ? "" : " at last contact"),
       camera.spool_full && "storage full",
       camera.provisional && "unapproved device",
     ];

@@ -1,16 +1,19 @@
 // The words in which the console describes a camera's state.
 import { getClusterTime } from "../lib/clock.js";
 import { formatDuration } from "../lib/format.js";
+import { requestJSON } from "../lib/request.js";
 import { sortByDistance } from "./camera-search.js";
 
 /** @import { Camera, Position } from "./camera-search.js" */
 
 /** An older fix is only the last known position. The API has the same limit. */
 export const MAX_FIX_AGE_MS = 15_000;
+const MAX_LAST_KNOWN_COUNT = 20;
 
 /** Every state of the API. color is the theme color of the camera's marker on the map. */
 export const CAMERA_STATES = /** @type {const} */ ({
   live: { label: "Live", isConnected: true, color: "success" },
+  standby: { label: "On demand", isConnected: true, color: "success" },
   weak_link: { label: "Weak link", isConnected: true, color: "warning" },
   rate_limited: { label: "Upload slowed", isConnected: true, color: "success" },
   no_video: { label: "No video", isConnected: true, color: "warning" },
@@ -38,8 +41,17 @@ export function isConnected(camera) {
  * @param {Camera} camera
  */
 export function describeFixAge(camera) {
-  const ageMs = Math.max(getClusterTime() - Date.parse(camera.position_time ?? ""), 0);
-  return camera.position && (ageMs > MAX_FIX_AGE_MS || !isConnected(camera)) ? `last known ${formatDuration(ageMs)} ago` : "";
+  return camera.position ? formatFixAge(Date.parse(camera.position_time ?? ""), camera) : "";
+}
+
+/**
+ * Like describeFixAge, for a fix at a time in Unix milliseconds.
+ * @param {number} fixTime
+ * @param {Pick<Camera, "state">} camera
+ */
+export function formatFixAge(fixTime, camera) {
+  const ageMs = Math.max(getClusterTime() - fixTime, 0);
+  return ageMs > MAX_FIX_AGE_MS || !isConnected(camera) ? `last known ${formatDuration(ageMs)} ago` : "";
 }
 
 /**
@@ -53,14 +65,31 @@ export function appendFixAge(text, camera) {
 }
 
 /**
- * Returns the count connected cameras nearest to origin. Last known positions rank after all current ones.
- * @param {Camera[]} cameras
+ * Searches the connected cameras on the server.
+ * @param {Record<string, string>} filter Further parameters of the camera list.
+ * @returns {Promise<Camera[]>}
+ */
+export async function searchConnected(filter) {
+  const state = Object.entries(CAMERA_STATES).filter(([, description]) => description.isConnected).map(([name]) => name).join();
+  return (await requestJSON("GET", `/cameras?${new URLSearchParams({ state, ...filter })}`)).cameras;
+}
+
+/**
+ * Returns as selected the count connected cameras nearest to origin. Last known positions rank after all current ones.
+ * nearby has those, and up to MAX_LAST_KNOWN_COUNT whose last known position is nearer than one of them, by distance.
  * @param {Position} origin
  * @param {number} count
+ * @param {number} [excludedId]
  */
-export function selectNearest(cameras, origin, count) {
-  const sorted = sortByDistance(cameras.filter(isConnected), origin);
-  return [...sorted.filter((camera) => !describeFixAge(camera)), ...sorted.filter(describeFixAge)].slice(0, count);
+export async function findNearest(origin, count, excludedId) {
+  const near = `${origin.latitude},${origin.longitude}`;
+  const results = await Promise.all([
+    searchConnected({ near, limit: String(count + 1), position_since: new Date(getClusterTime() - MAX_FIX_AGE_MS).toISOString() }),
+    searchConnected({ near, limit: String(count + MAX_LAST_KNOWN_COUNT) }),
+  ]);
+  const sorted = sortByDistance([...new Map(results.flat().map((camera) => [camera.id, camera])).values()].filter(({ id }) => id !== excludedId), origin);
+  const selected = [...sorted.filter((camera) => !describeFixAge(camera)), ...sorted.filter(describeFixAge)].slice(0, count);
+  return { selected, nearby: sorted.slice(0, sorted.findLastIndex((camera) => selected.includes(camera)) + 1) };
 }
 
 /**

@@ -3,7 +3,7 @@ import { openBookmarkForm } from "../lib/bookmark.js";
 import { getClusterTime } from "../lib/clock.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
-import { describeFixAge, selectNearest } from "./camera-state.js";
+import { describeFixAge, findNearest } from "./camera-state.js";
 import { focusTimeInput } from "./controls.js";
 import { openExportDialog } from "./export-dialog.js";
 import { toggleFullScreen } from "./full-screen.js";
@@ -66,13 +66,14 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     focusSearch: defineCommand("Find a camera", "/", () => cameraPanel.focusSearch()),
     selectPrevious: defineCommand("Select the previous feed", "[", () => layout.selectAdjacent(-1)),
     selectNext: defineCommand("Select the next feed", "]", () => layout.selectAdjacent(1)),
-    addNearest: defineCommand("Add the nearest cameras", "n", () => {
+    addNearest: defineCommand("Add the nearest cameras", "n", async () => {
       const origin = directory.getCamera(layout.selectedId);
       if (!origin?.position) throw new Error("Select a camera that has reported its position.");
-      const nearest = selectNearest(directory.cameras.filter((camera) => camera !== origin), origin.position, NEAREST_CAMERA_COUNT);
+      const { selected: nearest } = await findNearest(origin.position, NEAREST_CAMERA_COUNT, origin.id);
       const ages = [origin, ...nearest].filter(describeFixAge).map((camera) => `${camera.name}: position ${describeFixAge(camera)}.`);
       if (nearest.length === 0) showToast("No other connected camera has reported its position.");
       else if (ages.length > 0) showToast(ages.join(" "));
+      directory.addCameras(nearest);
       layout.addCameras([origin, ...nearest].map((camera) => camera.id));
       cameraPanel.showNearest(origin.id);
     }),

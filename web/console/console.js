@@ -27,7 +27,8 @@ import { Wall } from "./wall.js";
  * @param {import("../lib/sign-in.js").Session} session
  */
 export function startConsole(container, session) {
-  const model = { directory: new CameraDirectory(), layout: new WallLayout(), playback: new Playback(), viewer: new LiveViewer() };
+  const layout = new WallLayout();
+  const model = { directory: new CameraDirectory(layout), layout, playback: new Playback(), viewer: new LiveViewer() };
   const cameraPanel = new CameraPanel(model);
   const timeline = new Timeline(model);
   const map = new MapPanel(model);

@@ -20,6 +20,10 @@ export function hasOpenAlert(cameraId) {
   return alertedCameraIds.has(cameraId);
 }
 
+export function listAlertedCameraIds() {
+  return [...alertedCameraIds];
+}
+
 /**
  * Returns the banner of unacknowledged alerts, which sounds while it has one, and a warning that shows while no node sends them.
  * @param {import("./sign-in.js").Session["user"]} user

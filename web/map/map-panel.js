@@ -1,6 +1,6 @@
 import { pollRepeatedly } from "../lib/async.js";
-import { createElement, setText } from "../lib/dom.js";
-import { formatTime } from "../lib/format.js";
+import { createElement, setText, showToast } from "../lib/dom.js";
+import { formatError, formatTime } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
 import { requestJSON } from "../lib/request.js";
 import { bindGestures } from "./gestures.js";
@@ -9,7 +9,7 @@ import { MapCanvas } from "./map-canvas.js";
 import { PlaceCard, SEARCH_RADIUS_METERS } from "./place-card.js";
 import { PlaceSearch } from "./place-search.js";
 import { TileLayer } from "./tile-layer.js";
-import { drawUnits, findUnitAt } from "./unit-layer.js";
+import { drawCells, drawUnits, findUnitAt } from "./unit-layer.js";
 import { mayShareVehicle, UnitPositions } from "./unit-positions.js";
 import { projectPosition, unprojectPoint } from "./viewport.js";
 
@@ -23,6 +23,8 @@ const VISIBILITY_KEY = "fieldcam.map";
 const MIN_DEFAULT_WINDOW_WIDTH = 1500;
 const PLACE_ZOOM = 15;
 const SETTINGS_INTERVAL_MS = 60_000;
+/** The map waits for the first position of any camera, in order to show all units. */
+const EXTENT_INTERVAL_MS = 2000;
 const EQUATOR_METERS = 40_075_017;
 
 /** The map beside the wall. */
@@ -34,6 +36,7 @@ export class MapPanel {
   /** @type {TileLayer | undefined} */
   #tiles;
   #hasMoved = false;
+  #nextExtentAt = 0;
   #layout;
   #positions;
   #card;
@@ -43,7 +46,7 @@ export class MapPanel {
     const { viewport, element: canvas } = this.#canvas;
     const requestFrame = () => this.#canvas.requestFrame();
     this.#layout = model.layout;
-    this.#positions = new UnitPositions(model, () => !this.element.hidden);
+    this.#positions = new UnitPositions(model);
     this.#card = new PlaceCard(model, requestFrame);
     const search = new PlaceSearch((place) => {
       viewport.moveTo(projectPosition(place), Math.max(viewport.zoom, PLACE_ZOOM));
@@ -53,7 +56,7 @@ export class MapPanel {
     const buttons = createElement("div", { className: "map-buttons" },
       createIconButton("plus", "Zoom the map in", () => viewport.zoomBy(1)),
       createIconButton("minus", "Zoom the map out", () => viewport.zoomBy(-1)),
-      createIconButton("location", "Show all units", () => viewport.fitPoints(this.#positions.units)));
+      createIconButton("location", "Show all units", () => this.#showAllUnits(() => true).catch((error) => showToast(formatError(error)))));
     this.element.append(canvas, search.element, buttons,
       createElement("div", { className: "map-footer" }, this.#status, this.#card.element, this.#attribution));
     this.element.hidden = (localStorage.getItem(VISIBILITY_KEY) ?? String(innerWidth >= MIN_DEFAULT_WINDOW_WIDTH)) !== "true";
@@ -78,6 +81,22 @@ export class MapPanel {
   toggleVisibility() {
     this.element.hidden = !this.element.hidden;
     localStorage.setItem(VISIBILITY_KEY, String(!this.element.hidden));
+    if (this.element.hidden) this.#positions.setArea(undefined);
+  }
+
+  /** @param {() => boolean} isStillExpected */
+  async #showAllUnits(isStillExpected) {
+    const { area } = await requestJSON("GET", "/positions/extent");
+    if (area && !this.element.hidden && isStillExpected()) this.#canvas.viewport.fitArea(area);
+  }
+
+  /** Shows all units once there are any, unless the user has moved the map. */
+  async #showFirstUnits() {
+    if (this.#hasMoved || performance.now() < this.#nextExtentAt) return;
+    this.#nextExtentAt = Infinity;
+    await this.#showAllUnits(() => !this.#hasMoved).catch(() => {}); // A later frame tries again.
+    this.#nextExtentAt = performance.now() + EXTENT_INTERVAL_MS;
+    this.#canvas.requestFrame();
   }
 
   /**
@@ -103,14 +122,16 @@ export class MapPanel {
    */
   #drawMap(context, theme) {
     const { viewport } = this.#canvas;
-    const { units, warning, time } = this.#positions;
-    if (!this.#hasMoved) viewport.fitPoints(units);
+    const { units, cells, warning, time } = this.#positions;
+    this.#showFirstUnits();
+    if (!this.element.hidden && (this.#hasMoved || this.#nextExtentAt < Infinity)) this.#positions.setArea(viewport.getArea());
     drawGrid(context, viewport, theme);
     this.#tiles?.drawTiles(context, viewport);
     this.#drawPlace(context, theme);
+    drawCells(context, viewport, theme, cells);
     drawUnits(context, viewport, theme, units, this.#layout.cameraIds);
     const timeText = time === undefined ? "" : `Positions at ${formatTime(time)}`;
-    setText(this.#status, [timeText, warning, this.#tiles?.errorMessage].filter(Boolean).join(" · "));
+    setText(this.#status, [timeText, cells.length > 0 && "Zoom in to see single units", warning, this.#tiles?.errorMessage].filter(Boolean).join(" · "));
   }
 
   /**

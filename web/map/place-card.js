@@ -1,9 +1,10 @@
-import { getDistance, sortByDistance } from "../console/camera-search.js";
-import { appendFixAge, describeFixAge, isConnected, MAX_FIX_AGE_MS, selectNearest } from "../console/camera-state.js";
+import { getDistance } from "../console/camera-search.js";
+import { appendFixAge, describeFixAge, findNearest, MAX_FIX_AGE_MS, searchConnected } from "../console/camera-state.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatCount, formatDistance, formatError, formatTime } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
+import { requestJSON } from "../lib/request.js";
 import { describeIncomplete, searchPositions } from "./unit-positions.js";
 
 /** @import { Place } from "./place-search.js" */
@@ -12,6 +13,8 @@ export const SEARCH_RADIUS_METERS = 300;
 const SEARCH_MARGIN_MS = 120_000;
 const NEAREST_CAMERA_COUNT = 4;
 const INCOMPLETE_NAME_COUNT = 3;
+/** Among this many cameras nearest to the point, the incomplete ones are named first. */
+const NEARBY_CAMERA_COUNT = 500;
 
 /** @typedef {{summary: string, rows?: {id: number, name: string, detail: string}[]}} Result */
 
@@ -71,9 +74,8 @@ export class PlaceCard {
     const time = this.#model.playback.position;
     const question = ++this.#questionCount;
     const isCurrent = () => question === this.#questionCount;
-    const result = time === undefined
-      ? this.#watchNearest(place)
-      : await this.#replayVisitors(place, time, isCurrent).catch((error) => ({ summary: formatError(error) }));
+    const answer = time === undefined ? this.#watchNearest(place, isCurrent) : this.#replayVisitors(place, time, isCurrent);
+    const result = await answer.catch((error) => ({ summary: formatError(error) }));
     if (isCurrent()) this.#showResult(result);
   }
 
@@ -88,17 +90,18 @@ export class PlaceCard {
   /**
    * Also lists the connected cameras whose last known position is nearer than one that it opens.
    * @param {Place} place
-   * @returns {Result}
+   * @param {() => boolean} isCurrent
+   * @returns {Promise<Result>}
    */
-  #watchNearest(place) {
-    const { directory: { cameras, status }, layout } = this.#model;
-    if (cameras.length === 0 && status !== "current") return { summary: "The list of cameras has not loaded yet." };
-    const nearest = selectNearest(cameras, place, NEAREST_CAMERA_COUNT);
+  async #watchNearest(place, isCurrent) {
+    const { directory, layout } = this.#model;
+    const { selected: nearest, nearby } = await findNearest(place, NEAREST_CAMERA_COUNT);
     if (nearest.length === 0) return { summary: "No connected camera has reported its position." };
-    layout.showCameras(nearest.map((camera) => camera.id));
-    const sorted = sortByDistance(cameras.filter(isConnected), place);
-    const rows = sorted.slice(0, sorted.findLastIndex((camera) => nearest.includes(camera)) + 1)
-      .map((camera) => ({ ...camera, detail: appendFixAge(formatDistance(getDistance(place, camera.position)), camera) }));
+    if (isCurrent()) {
+      directory.addCameras(nearest);
+      layout.showCameras(nearest.map((camera) => camera.id));
+    }
+    const rows = nearby.map((camera) => ({ ...camera, detail: appendFixAge(formatDistance(getDistance(place, camera.position)), camera) }));
     const summary = describeFixAge(nearest[0])
       ? "No connected camera has a current position."
       : `The nearest is ${nearest[0].name}, ${formatDistance(getDistance(place, nearest[0].position))} away.`;
@@ -112,21 +115,22 @@ export class PlaceCard {
    * @returns {Promise<Result>}
    */
   async #replayVisitors(place, time, isCurrent) {
-    const { directory, layout } = this.#model;
+    const { layout } = this.#model;
     const area = { latitude: String(place.latitude), longitude: String(place.longitude), radius_m: String(SEARCH_RADIUS_METERS) };
     const [start, end] = [time - SEARCH_MARGIN_MS, Math.max(time, Math.min(time + SEARCH_MARGIN_MS, getClusterTime()))];
-    const { sightings, incomplete } = await searchPositions(area, start, end);
+    const [{ sightings, incomplete }, withoutFix, { cameras: nearby }] = await Promise.all([
+      searchPositions(area, start, end),
+      searchConnected({ no_position_since: new Date(end - MAX_FIX_AGE_MS).toISOString() }),
+      requestJSON("GET", `/cameras?near=${place.latitude},${place.longitude}&limit=${NEARBY_CAMERA_COUNT}`),
+    ]);
     const rows = sightings.map(({ camera: id, name, closest_distance_m: meters = 0, closest_time: closestTime }) =>
       ({ id, name, detail: closestTime ? `${formatDistance(meters)} at ${formatTime(Date.parse(closestTime))}` : "" }));
     if (rows.length > 0 && isCurrent()) layout.update({ cameraIds: rows.map((row) => row.id) });
     const listedIds = new Set([...sightings, ...incomplete].map(({ camera }) => camera));
-    for (const camera of directory.cameras) {
-      const hasLaterFix = camera.position && Date.parse(camera.position_time ?? "") >= end - MAX_FIX_AGE_MS;
-      if (isConnected(camera) && !hasLaterFix && !listedIds.has(camera.id)) incomplete.push({ camera: camera.id, name: camera.name, reason: "no_fix" });
-    }
+    for (const { id, name } of withoutFix) if (!listedIds.has(id)) incomplete.push({ camera: id, name, reason: "no_fix" });
     // The cameras that are named are those whose latest positions are nearest.
-    const unsearched = incomplete.map((entry) => ({ ...entry, distance: getDistance(place, directory.getCamera(entry.camera)?.position) }))
-      .sort((first, second) => first.distance - second.distance);
+    const ranks = new Map(nearby.map((/** @type {{id: number}} */ { id }, /** @type {number} */ rank) => [id, rank]));
+    const unsearched = incomplete.toSorted((first, second) => (ranks.get(first.camera) ?? ranks.size) - (ranks.get(second.camera) ?? ranks.size));
     const count = rows.length === 0 && incomplete.length > 0 ? "No stored position" : formatCount(rows.length, "camera");
     const sentences = [
       `${count} within ${SEARCH_RADIUS_METERS} m from ${formatTime(start)} to ${formatTime(end)}.`,

@@ -68,6 +68,29 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
 }
 
 /**
+ * Draws a disc for each cell, whose area grows with its cameras, and whose green part is their connected share.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Viewport} viewport
+ * @param {Theme} theme
+ * @param {import("./unit-positions.js").UnitCell[]} cells
+ */
+export function drawCells(context, viewport, { fontSize, getColor }, cells) {
+  const maxCount = Math.max(...cells.map(({ count }) => count));
+  for (const color of ["text-muted", "success"]) {
+    context.fillStyle = getColor(color);
+    context.beginPath();
+    for (const cell of cells) {
+      const { x, y } = viewport.toScreen(cell);
+      const share = color === "success" ? cell.connectedCount / cell.count : 1;
+      const radius = fontSize * (0.12 + 0.33 * Math.sqrt(cell.count / maxCount)) * Math.sqrt(share);
+      context.moveTo(x + radius, y);
+      context.arc(x, y, radius, 0, 2 * Math.PI);
+    }
+    context.fill();
+  }
+}
+
+/**
  * Draws an arrow for a moving unit, and a circle for any other.
  * @param {CanvasRenderingContext2D} context
  * @param {Point} point

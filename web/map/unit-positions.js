@@ -1,5 +1,5 @@
 import { getDistance } from "../console/camera-search.js";
-import { describeFixAge, describeState, MAX_FIX_AGE_MS } from "../console/camera-state.js";
+import { describeState, formatFixAge, MAX_FIX_AGE_MS } from "../console/camera-state.js";
 import { Observable } from "../console/observable.js";
 import { pollRepeatedly } from "../lib/async.js";
 import { formatCount, formatError } from "../lib/format.js";
@@ -7,7 +7,7 @@ import { requestJSON } from "../lib/request.js";
 import { projectPosition } from "./viewport.js";
 
 /**
- * @typedef {import("../console/camera-search.js").Position & {speed_mps: number, heading_degrees: number}} Fix
+ * @import { Area, Fix, ReportedUnit } from "../console/camera-directory.js"
  * @typedef {object} UnitFields
  * @property {number} id
  * @property {string} name
@@ -16,6 +16,7 @@ import { projectPosition } from "./viewport.js";
  * @property {number} fixTime Unix milliseconds.
  * @property {import("./unit-layer.js").UnitColor} color
  * @typedef {UnitFields & import("./viewport.js").Point} Unit
+ * @typedef {import("./viewport.js").Point & {count: number, connectedCount: number}} UnitCell
  * @typedef {{camera: number, name: string, reason: keyof typeof INCOMPLETE_LABELS}} IncompleteCamera
  * @typedef {Fix & {camera: number, name: string, time: string, closest_distance_m?: number, closest_time?: string}} Sighting
  */
@@ -27,6 +28,9 @@ const REPLAY_STEP_MS = 5000;
 const MAX_REPORT_OFFSET_MS = 5000;
 /** Covers the scatter of fixes and a change of speed between them. */
 const SPEED_ERROR_MPS = 5;
+const STATUS_WARNINGS = {
+  loading: "", current: "", partial: "Only the positions of this node's cameras are being updated", outdated: "Positions are not being updated",
+};
 const INCOMPLETE_LABELS = {
   not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions",
   lost: "with lost positions", unavailable: "stored in an archive or on nodes that do not answer", no_fix: "without a GPS fix",
@@ -72,21 +76,36 @@ export function mayShareVehicle(first, second) {
   return getDistance(first.position, second.position) <= (offsetMs <= MAX_REPORT_OFFSET_MS ? speed * offsetMs / 1000 : 0);
 }
 
-/** Where the cameras are at the time that the wall shows. */
+/**
+ * @param {ReportedUnit} reported
+ * @returns {Unit}
+ */
+function createUnit(reported) {
+  const { id, name, position, fixTime } = reported;
+  const { isConnected, color } = describeState(reported);
+  const fixAge = formatFixAge(fixTime, reported);
+  const { x, y } = projectPosition(position);
+  return { id, name, position, fixTime, color: fixAge && isConnected ? "text-muted" : color, fixAge, x, y };
+}
+
+/** Where the cameras in the map's area are at the time that the wall shows. */
 export class UnitPositions extends Observable {
   /** @type {Unit[]} */
   units = [];
+  /** @type {UnitCell[]} What stands for the units of an area that has too many. */
+  cells = [];
   /** Why the units are incomplete or not those of the wall's time, or empty. */
   warning = "";
   /** @type {number | undefined} The replay time of the units. */
   time;
   #model;
+  /** @type {Area | undefined} None while the map is hidden. */
+  #area;
+  /** The area of the recorded positions, as the parameter bbox. */
+  #searchedBox = "";
 
-  /**
-   * @param {import("../console/console.js").Model} model
-   * @param {() => boolean} isShown
-   */
-  constructor(model, isShown) {
+  /** @param {import("../console/console.js").Model} model */
+  constructor(model) {
     super();
     this.#model = model;
     const { directory, playback } = model;
@@ -95,13 +114,20 @@ export class UnitPositions extends Observable {
     playback.addObserver(() => {
       if (seekCount === playback.seekCount) return;
       seekCount = playback.seekCount;
+      this.setArea(this.#area);
       if (playback.position === undefined) this.#showLatest();
       else if (this.#measureOffset() > MAX_FIX_AGE_MS) this.#setUnits([], "Loading the recorded positions");
     });
-    pollRepeatedly(async () => (isShown() ? this.#followReplay() : undefined), {
+    pollRepeatedly(() => this.#followReplay(), {
       getIntervalMs: () => POLL_INTERVAL_MS,
       onError: (error) => playback.position !== undefined && this.#setUnits([], formatError(error)),
     });
+  }
+
+  /** @param {Area | undefined} area */
+  setArea(area) {
+    this.#area = area;
+    this.#model.directory.setArea(this.#model.playback.position === undefined ? area : undefined);
   }
 
   #measureOffset() {
@@ -109,25 +135,26 @@ export class UnitPositions extends Observable {
   }
 
   #showLatest() {
-    const { cameras, status } = this.#model.directory;
-    const units = cameras.filter((camera) => camera.position).map((camera) => {
-      const position = /** @type {Fix} */ (camera.position);
-      const { isConnected, color } = describeState(camera);
-      const fixAge = describeFixAge(camera);
-      /** @type {UnitFields} */
-      const fields = {
-        id: camera.id, name: camera.name, position, fixTime: Date.parse(camera.position_time ?? ""), color: fixAge && isConnected ? "text-muted" : color, fixAge,
-      };
-      return Object.assign(fields, projectPosition(position));
-    });
-    this.#setUnits(units, status === "outdated" ? "Positions are not being updated" : "");
+    const { directory } = this.#model;
+    const { content, status } = directory;
+    const reported = [...content.units.values()];
+    // The cameras on the wall and those with an alert are also shown among cells.
+    for (const { id, name, state, position, position_time: time = "" } of directory.listFollowedIds().flatMap((key) => directory.getCamera(key) ?? [])) {
+      if (position && !content.units.has(id)) reported.push({ id, name, state, position: /** @type {Fix} */ (position), fixTime: Date.parse(time) });
+    }
+    const cells = content.cells.map(([latitude, longitude, count, connectedCount]) => ({ count, connectedCount, ...projectPosition({ latitude, longitude }) }));
+    this.#setUnits(reported.map(createUnit), STATUS_WARNINGS[status], undefined, cells);
   }
 
   async #followReplay() {
     const { playback } = this.#model;
     const { position: time, seekCount } = playback;
-    if (time === undefined || this.#measureOffset() < (playback.isPaused ? POLL_INTERVAL_MS : REPLAY_STEP_MS)) return;
-    const { sightings, incomplete } = await searchPositions({ bbox: "-180,-90,180,90" }, time - MAX_FIX_AGE_MS, time);
+    if (time === undefined || !this.#area) return;
+    const { west, south, east, north } = this.#area;
+    const bbox = [west, south, east, north].map((degrees) => degrees.toFixed(5)).join();
+    if (bbox === this.#searchedBox && this.#measureOffset() < (playback.isPaused ? POLL_INTERVAL_MS : REPLAY_STEP_MS)) return;
+    const { sightings, incomplete } = await searchPositions({ bbox }, time - MAX_FIX_AGE_MS, time);
+    this.#searchedBox = bbox;
     /** @type {Unit[]} */
     const units = sightings.map((position) =>
       ({ id: position.camera, name: position.name, position, fixTime: Date.parse(position.time), color: "accent", fixAge: "", ...projectPosition(position) }));
@@ -138,9 +165,10 @@ export class UnitPositions extends Observable {
    * @param {Unit[]} units
    * @param {string} warning
    * @param {number} [time]
+   * @param {UnitCell[]} [cells]
    */
-  #setUnits(units, warning, time) {
-    Object.assign(this, { units, warning, time });
+  #setUnits(units, warning, time, cells = []) {
+    Object.assign(this, { units, warning, time, cells });
     this.notifyObservers();
   }
 }

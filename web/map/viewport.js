@@ -10,6 +10,8 @@ export const TILE_SIZE = 256;
 const MIN_ZOOM = 2;
 const MAX_ZOOM = 19;
 const MAX_FIT_ZOOM = 15;
+/** An area's sides are multiples of a step, of which the view spans at least this many. */
+const AREA_STEP_COUNT = 4;
 /** The share of the view that fitted points take. */
 const FIT_RATIO = 0.7;
 const MAX_LATITUDE = 85.05;
@@ -94,16 +96,22 @@ export class Viewport extends Observable {
   }
 
   /**
-   * Shows points, except the outermost 1% on each side: one wrong GPS fix must not shrink the county to a dot.
-   * @param {Point[]} points
+   * Returns the view, widened to whole steps of a power of two. It therefore stays the same through a small movement, and
+   * consoles with similar views share it.
+   * @returns {import("../console/camera-directory.js").Area}
    */
-  fitPoints(points) {
-    if (points.length === 0) return;
-    const outlierCount = Math.floor(points.length / 100);
-    const [[left, right], [top, bottom]] = /** @type {const} */ (["x", "y"]).map((axis) => {
-      const values = Float64Array.from(points, (point) => point[axis]).sort();
-      return [values[outlierCount], values[values.length - 1 - outlierCount]];
-    });
+  getArea() {
+    const step = 2 ** Math.floor(Math.log2(Math.max(this.width, this.height) / this.scale / AREA_STEP_COUNT));
+    const [first, last] = this.getCorners();
+    const { longitude: west, latitude: north } = unprojectPoint({ x: Math.floor(first.x / step) * step, y: Math.floor(first.y / step) * step });
+    const { longitude: east, latitude: south } = unprojectPoint({ x: Math.ceil(last.x / step) * step, y: Math.ceil(last.y / step) * step });
+    return { west, south, east, north };
+  }
+
+  /** @param {import("../console/camera-directory.js").Area} area */
+  fitArea({ west, south, east, north }) {
+    const { x: left, y: top } = projectPosition({ longitude: west, latitude: north });
+    const { x: right, y: bottom } = projectPosition({ longitude: east, latitude: south });
     const scale = FIT_RATIO * Math.min(this.width / (right - left), this.height / (bottom - top));
     this.moveTo({ x: (left + right) / 2, y: (top + bottom) / 2 }, Math.min(Math.log2(scale / TILE_SIZE), MAX_FIT_ZOOM));
   }

@@ -2,9 +2,10 @@ import { raceAddresses, sleep } from "../lib/async.js";
 import { readClock } from "../lib/clock.js";
 import { API_PREFIX, getAddresses, getToken, lacksQuorum, preferAddress } from "../lib/request.js";
 
-const PROTOCOL_NAME = "fieldcam.live.v2";
+/** @typedef {{path: string, protocol: string, silenceTimeoutMs: number}} SocketOptions */
+
 /** A working node sends something every 100 ms, in messages sized for the viewer's link. */
-const SILENCE_TIMEOUT_MS = 350;
+const VIDEO_OPTIONS = { path: "/live", protocol: "fieldcam.live.v2", silenceTimeoutMs: 350 };
 const CHECK_INTERVAL_MS = 50;
 const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: 3000 };
 const MIN_RETRY_DELAY_MS = 100;
@@ -24,10 +25,15 @@ export class LiveSocket {
   /** A node with a quorum that the next connection tries first, or empty. */
   #quorumAddress = "";
   #listener;
+  #options;
 
-  /** @param {{onOpen: () => void, onMessage: (message: Uint8Array) => void}} listener */
-  constructor(listener) {
+  /**
+   * @param {{onOpen: () => void, onMessage: (message: any) => void}} listener A message is a Uint8Array or a string.
+   * @param {SocketOptions} [options]
+   */
+  constructor(listener, options = VIDEO_OPTIONS) {
     this.#listener = listener;
+    this.#options = options;
     this.#maintainConnection();
   }
 
@@ -36,8 +42,12 @@ export class LiveSocket {
    * @param {object} request
    */
   sendRequest(request) {
-    if (this.#socket?.readyState !== WebSocket.OPEN) return;
-    this.#socket.send(JSON.stringify({ ...request, clock_us: Math.floor(readClock() * 1000) }));
+    this.sendText(JSON.stringify({ ...request, clock_us: Math.floor(readClock() * 1000) }));
+  }
+
+  /** @param {string} text */
+  sendText(text) {
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(text);
   }
 
   /** Moves to another node as soon as one accepts a connection. */
@@ -58,7 +68,7 @@ export class LiveSocket {
   }
 
   #isHealthy() {
-    const isSilent = performance.now() - this.#lastMessageAt > SILENCE_TIMEOUT_MS;
+    const isSilent = performance.now() - this.#lastMessageAt > this.#options.silenceTimeoutMs;
     return this.#socket?.readyState === WebSocket.OPEN && !isSilent && !this.#isRedirected;
   }
 
@@ -66,7 +76,8 @@ export class LiveSocket {
     for (let retryDelayMs = MIN_RETRY_DELAY_MS; ;) {
       try {
         if (!this.#isHealthy()) {
-          const { address, result: socket } = await raceAddresses(this.#orderAddresses(), openSocket, CONNECT_OPTIONS);
+          const { address, result: socket } = await raceAddresses(this.#orderAddresses(),
+            (candidate, signal) => openSocket(candidate, this.#options, signal), CONNECT_OPTIONS);
           if (this.#isHealthy()) socket.close();
           else this.#replaceSocket(address, socket);
         }
@@ -103,7 +114,7 @@ export class LiveSocket {
     socket.onmessage = (event) => {
       this.#lastMessageAt = performance.now();
       try {
-        this.#listener.onMessage(new Uint8Array(event.data));
+        this.#listener.onMessage(typeof event.data === "string" ? event.data : new Uint8Array(event.data));
       } catch (error) {
         socket.close();
         throw error;
@@ -115,13 +126,14 @@ export class LiveSocket {
 
 /**
  * @param {string} address
+ * @param {SocketOptions} options
  * @param {AbortSignal} signal
  * @returns {Promise<WebSocket>}
  */
-function openSocket(address, signal) {
+function openSocket(address, { path, protocol }, signal) {
   return new Promise((resolve, reject) => {
     // A subprotocol is the only request header that a page can set on a WebSocket.
-    const socket = new WebSocket(`${address.replace(/^http/, "ws")}${API_PREFIX}/live`, [PROTOCOL_NAME, `fieldcam.bearer.${getToken()}`]);
+    const socket = new WebSocket(`${address.replace(/^http/, "ws")}${API_PREFIX}${path}`, [protocol, `fieldcam.bearer.${getToken()}`]);
     socket.binaryType = "arraybuffer";
     socket.onopen = () => resolve(socket);
     socket.onclose = () => reject(new Error(`connection to ${address} failed`));
