@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,13 +44,16 @@ func newCameraListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if list.Partial {
+			fmt.Fprintln(in.ErrOrStderr(), "Warning: the node reaches no index node, so it has only its own cameras' statuses.")
+		}
 		return in.printResult(list.Cameras, func(table textTable) { addCameraRows(table, list.Cameras...) })
 	})
 	flags := command.Flags()
 	flags.StringVar(&filter.Search, "search", "", "only names or groups that contain `text`")
 	flags.StringVar(&filter.Group, "group", "", "only this `group`")
 	addChoiceFlag(command, &filter.State, "state", "only this `state`",
-		"live", "weak_link", "rate_limited", "no_video", "unknown", "offline", "never_connected", "revoked")
+		"live", "standby", "weak_link", "rate_limited", "no_video", "unknown", "offline", "never_connected", "revoked")
 	addDurationFlag(command, &filter.SilentFor, "silent-for", "only cameras with no contact for this `duration`, such as 10m or 7d")
 	flags.Int64Var(&filter.MinBacklogBytes, "min-backlog-bytes", 0, "only cameras with at least this many `bytes` to upload")
 	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")
@@ -78,6 +82,11 @@ func formatReported(camera client.Camera, value any) string {
 	return fmt.Sprint(value, " at last contact")
 }
 
+var overrideLabels = map[string]string{
+	"upload_within": "footage is older than its limit", "spool_half_full": "the spool is half full",
+	"disk_failing": "the disk is failing", "upload_only": "the agent runs only to upload",
+}
+
 func formatCameraNotes(camera client.Camera) string {
 	var notes []string
 	addNote := func(applies bool, note string) {
@@ -86,6 +95,10 @@ func formatCameraNotes(camera client.Camera) string {
 		}
 	}
 	addNote(camera.SpoolFull, "spool full")
+	addNote(camera.UploadDeferred != "" && camera.BacklogBytes > 0, formatByteCount(camera.BacklogBytes)+" only on the camera (one copy)")
+	addNote(camera.UploadOverride != "", "uploads despite its policy: "+overrideLabels[camera.UploadOverride])
+	addNote(camera.PolicyUnsupported, "the agent is too old for its upload policy")
+	addNote(len(camera.ModemsOverBudget) > 0, "past the monthly budget: "+strings.Join(camera.ModemsOverBudget, " "))
 	addNote(camera.BacklogOrphanedOn != 0, fmt.Sprintf("backlog left on the device of camera %d", camera.BacklogOrphanedOn))
 	addNote(len(camera.ProvisionalDevices) > 0, "provisional device")
 	addNote(len(camera.Withheld) > 0, "withheld footage")
@@ -108,6 +121,7 @@ func showCamera(in invocation, id client.CameraID) error {
 		addCameraRows(table, camera.Camera)
 		table.addRow()
 		table.addRow("Agent version:", camera.AgentVersion)
+		table.addRow("Upload policy:", cmp.Or(camera.UploadPolicy, "continuous"))
 		table.addRow("Last video:", formatTimestamp(camera.LastVideo))
 		table.addRow("Bitrate target:", formatReported(camera.Camera, fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps)))
 		table.addRow("Lost frames:", formatReported(camera.Camera, camera.LostFrames))
@@ -130,15 +144,23 @@ func showCamera(in invocation, id client.CameraID) error {
 			table.addRow("Withheld footage:", formatTimestamp(period.Start)+" to "+formatTimestamp(period.End))
 		}
 		table.addRow()
-		table.addRow("MODEM", "STATE", "TRANSPORT", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
-		for _, modem := range camera.Modems {
-			if modem.State == "down" {
-				table.addRow(modem.Name, modem.State, "", "", "", "", "")
-				continue
-			}
-			table.addRow(modem.Name, modem.State, modem.Transport, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
-		}
+		addModemRows(table, camera.Modems)
 	})
+}
+
+func addModemRows(table textTable, modems []client.Modem) {
+	table.addRow("MODEM", "STATE", "TRANSPORT", "THIS MONTH", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
+	for _, modem := range modems {
+		usage := ""
+		if modem.BudgetBytes > 0 {
+			usage = formatByteCount(modem.MonthBytes) + " of " + formatByteCount(modem.BudgetBytes)
+		}
+		if modem.State == "down" {
+			table.addRow(modem.Name, modem.State, "", usage, "", "", "", "")
+			continue
+		}
+		table.addRow(modem.Name, modem.State, modem.Transport, usage, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
+	}
 }
 
 func updateCamera(in invocation, id client.CameraID, update client.CameraUpdate) error {

@@ -101,7 +101,7 @@ func completeCameras(command *cobra.Command, _ []string, prefix string) ([]cobra
 func (in invocation) resolveCameras(references ...string) ([]client.CameraID, error) {
 	idByName := map[string]client.CameraID{}
 	if len(references) > maxSingleLookups {
-		list, err := in.client.ListCameras(in.ctx, client.CameraFilter{Sort: "name"}) // Any query bypasses the shared cache.
+		list, err := in.client.ListCameras(in.ctx, client.CameraFilter{})
 		if err != nil {
 			return nil, err
 		}

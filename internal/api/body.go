@@ -18,7 +18,7 @@ const (
 	maxJSONBodySize  = 4 << 20
 	maxFileBodySize  = 16 << 20
 	// maxListLength applies to every JSON array, whose entries take many times their text's size once decoded.
-	maxListLength = fleet.MaxCameraCount
+	maxListLength = fleet.MaxImportCount
 	// memoryMiBPerLargeBody is the part of memory_mib that allows one more large body to be handled at a time.
 	memoryMiBPerLargeBody = 2048
 )

@@ -18,7 +18,7 @@ import (
 )
 
 func addCamera(t *testing.T, store control.Store) media.CameraID {
-	registry := fleet.New(fleet.Config{Store: store, NewRecordOp: ownership.NewRecordOp, IngestAddresses: func() []string { return nil }})
+	registry := fleet.New(fleet.Config{Store: store, NewRecordOp: ownership.NewRecordOp, IngestAddresses: func(media.CameraID) []string { return nil }})
 	defer registry.Close()
 	options := fleet.ImportOptions{Scope: auth.Grant{Groups: []string{auth.AllGroups}}}
 	changes, err := registry.Import(t.Context(), []fleet.Entry{{Name: "snowplow"}}, options)

@@ -213,7 +213,7 @@ func (d *Directory) summarizeCamera(camera media.CameraID) summary {
 	state, _ := d.classifyCamera(camera, &observed, owned, d.conditions.Load())
 	status, agent := &observed.Status, &observed.Status.Agent
 	result := summary{
-		state: uint8(slices.Index(CameraStates, state)), backlogBytes: getBacklogBytes(status), isSpoolFull: agent.SpoolFull,
+		state: uint8(findStateIndex(state)), backlogBytes: getBacklogBytes(status), isSpoolFull: agent.SpoolFull,
 		isDeferring: isDeferring(status), overBudget: status.Connected && len(listModemsOverBudget(status)) > 0,
 		spoolMinutes: math.Inf(1), position: status.Position, positionTime: status.PositionTime,
 	}

@@ -25,6 +25,8 @@ var CameraStates = []client.CameraState{
 	client.CameraUnknown, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
 }
 
+func findStateIndex(state client.CameraState) int { return slices.Index(CameraStates, state) }
+
 // Observation is a camera's status, with what is needed to interpret it.
 type Observation struct {
 	Status Status

@@ -71,7 +71,7 @@ func (s *rowSet) listMatches(search client.CameraSearch, filter groupFilter) (ma
 	if len(words) == 0 && filter == nil && search.Group == "" && search.State == "" && search.MinBacklogBytes == 0 {
 		return s.sorted
 	}
-	state, onlyGroup := slices.Index(CameraStates, search.State), s.groups[search.Group]
+	state, onlyGroup := findStateIndex(search.State), s.groups[search.Group]
 	for _, candidate := range s.sorted {
 		if search.Group != "" && candidate.group != onlyGroup || search.State != "" && int(candidate.state) != state ||
 			candidate.backlogBytes < search.MinBacklogBytes || !filter.allows(candidate.group) {

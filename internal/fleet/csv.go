@@ -115,7 +115,7 @@ func (h header) readEntries(text []byte) ([]Entry, error) {
 	// A line break inside a cell starts a line of the file but no row of the spreadsheet.
 	embeddedLineCount := 0
 	lastRow := h.line
-	for len(entries) <= MaxCameraCount {
+	for len(entries) <= MaxImportCount {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return entries, nil
@@ -138,7 +138,7 @@ func (h header) readEntries(text []byte) ([]Entry, error) {
 			embeddedLineCount += strings.Count(field, "\n")
 		}
 	}
-	return nil, apierror.Errorf(apierror.TooLarge, "the file has more than the limit of %d cameras", MaxCameraCount)
+	return nil, apierror.Errorf(apierror.TooLarge, "the file has more than the limit of %d cameras", MaxImportCount)
 }
 
 func (h header) parseEntry(row int, fields []string) Entry {

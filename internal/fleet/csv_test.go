@@ -62,7 +62,7 @@ func TestUnreadableSheetNamesTheCause(t *testing.T) {
 		{"name,note\nA,\"two\nlines\"\n\n,x\n", "row 4: name is empty"},
 		{"name\n" + strings.Repeat(",", 2*maxRowSize), "more than the limit"},
 		{"name\n" + strings.Repeat("\"\n\",,,,", maxRowSize), "the row after row 1 has more than the limit"},
-		{"name\n" + strings.Repeat("a\n", MaxCameraCount+1), "more than the limit"},
+		{"name\n" + strings.Repeat("a\n", MaxImportCount+1), "more than the limit"},
 	} {
 		rows, err := importSheet(t, test.text)
 		require.ErrorContains(t, err, test.expectedMessage)

@@ -7,7 +7,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
@@ -15,7 +17,9 @@ import (
 
 const (
 	// MaxCameraCount is the largest number of registered cameras.
-	MaxCameraCount = 100_000
+	MaxCameraCount = 500_000
+	// MaxImportCount is the most cameras in one file or request.
+	MaxImportCount = 200_000
 
 	// camerasPerCommit makes an import of this size atomic, in a commit of under 4 MiB.
 	camerasPerCommit     = 5000
@@ -95,17 +99,27 @@ func ComputeDigest(changes []Change) string {
 
 // buildOps gives each added camera of batch its ID and stream key.
 func (r *Registry) buildOps(t *transaction, batch []Change) []control.Op {
-	ops := make([]control.Op, 0, 2*len(batch)+1)
+	var added []*Change
 	for index := range batch {
-		change := &batch[index]
-		if change.OldGroup == "" {
-			change.ID = t.allocateID()
-			change.CreatedAt = r.config.Now()
-			key := r.NewStreamKey(change.ID)
-			change.StreamKey = key.Encode()
-			ops = append(ops, r.config.NewRecordOp(change.ID, key.Private.Public()))
+		if change := &batch[index]; change.OldGroup == "" {
+			change.ID, change.CreatedAt, added = t.allocateID(), r.config.Now(), append(added, change)
 		}
-		ops = append(ops, change.newPutOp())
+	}
+	// A key takes most of an import's time. Half of the cores leave the others to live video.
+	ops := make([]control.Op, len(added), len(added)+len(batch)+1)
+	var workers sync.WaitGroup
+	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
+	for first := range min(workerCount, len(added)) {
+		workers.Go(func() {
+			for index := first; index < len(added); index += workerCount {
+				key := r.NewStreamKey(added[index].ID)
+				added[index].StreamKey, ops[index] = key.Encode(), r.config.NewRecordOp(added[index].ID, key.Private.Public())
+			}
+		})
+	}
+	workers.Wait()
+	for index := range batch {
+		ops = append(ops, batch[index].newPutOp())
 	}
 	return ops
 }

@@ -76,7 +76,7 @@ type Config struct {
 	Store control.Store
 	// ClusterKey and IngestAddresses go into each stream key.
 	ClusterKey      wire.PublicKey
-	IngestAddresses func() []string
+	IngestAddresses func(media.CameraID) []string
 	// ListAlternatives, if set, completes those addresses.
 	ListAlternatives func(addresses []string) wire.Alternatives
 	// NewRecordOp returns the write of a new camera's ownership record.
@@ -100,8 +100,10 @@ type Registry struct {
 	highestID media.CameraID
 
 	// sortMutex is taken before mutex. It is separate so that a sort delays no viewer's lookup.
-	sortMutex  sync.Mutex
-	sorted     []*Camera
+	sortMutex sync.Mutex
+	sorted    []*Camera
+	// unsorted has the cameras that have changed since sorted was built. mutex guards it, and hasChanged repeats whether it has any.
+	unsorted   map[media.CameraID]struct{}
 	hasChanged atomic.Bool
 }
 
@@ -112,7 +114,7 @@ func New(config Config) *Registry {
 		config.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
 	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
-	r.rowsByName = map[string][]*Camera{}
+	r.rowsByName, r.unsorted = map[string][]*Camera{}, map[media.CameraID]struct{}{}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }
@@ -179,6 +181,7 @@ func (r *Registry) unindexCamera(id media.CameraID) {
 		delete(r.byName, foldName(old.Name))
 	}
 	delete(r.byID, id)
+	r.unsorted[id] = struct{}{}
 }
 
 // GetCamera returns the camera with the given ID, or nil.
@@ -201,15 +204,36 @@ func (r *Registry) FindCamera(name string) *Camera {
 func (r *Registry) ListCameras() []*Camera {
 	r.sortMutex.Lock()
 	defer r.sortMutex.Unlock()
-	if r.hasChanged.Swap(false) {
-		r.mutex.RLock()
-		r.sorted = slices.Collect(maps.Values(r.byID))
-		r.mutex.RUnlock()
-		slices.SortFunc(r.sorted, func(a, b *Camera) int {
-			return cmp.Or(cmp.Compare(a.sortKey, b.sortKey), cmp.Compare(a.ID, b.ID))
-		})
+	if !r.hasChanged.Swap(false) {
+		return r.sorted
 	}
+	r.mutex.Lock()
+	changed := r.unsorted
+	r.unsorted = map[media.CameraID]struct{}{}
+	var added []*Camera
+	for id := range changed {
+		if camera := r.byID[id]; camera != nil {
+			added = append(added, camera)
+		}
+	}
+	r.mutex.Unlock()
+	slices.SortFunc(added, compareCameras)
+	merged := make([]*Camera, 0, len(r.sorted)+len(added))
+	for _, camera := range r.sorted {
+		if _, isChanged := changed[camera.ID]; isChanged {
+			continue
+		}
+		for len(added) > 0 && compareCameras(added[0], camera) < 0 {
+			merged, added = append(merged, added[0]), added[1:]
+		}
+		merged = append(merged, camera)
+	}
+	r.sorted = append(merged, added...)
 	return r.sorted
+}
+
+func compareCameras(a, b *Camera) int {
+	return cmp.Or(strings.Compare(a.sortKey, b.sortKey), cmp.Compare(a.ID, b.ID))
 }
 
 func (r *Registry) countCameras() int {
@@ -227,7 +251,7 @@ func (r *Registry) CountByGroup() map[string]int {
 
 // NewStreamKey draws a key for a camera. The caller stores its public half in the ownership record.
 func (r *Registry) NewStreamKey(id media.CameraID) wire.StreamKey {
-	key := wire.NewStreamKey(id, r.config.ClusterKey, r.config.IngestAddresses())
+	key := wire.NewStreamKey(id, r.config.ClusterKey, r.config.IngestAddresses(id))
 	if r.config.ListAlternatives != nil {
 		key.Alternatives = r.config.ListAlternatives(key.Addresses)
 	}

@@ -31,7 +31,7 @@ var (
 func newRegistry(t testing.TB, store control.Store) *Registry {
 	registry := New(Config{
 		Store:           store,
-		IngestAddresses: func() []string { return []string{"192.0.2.1:7000"} },
+		IngestAddresses: func(media.CameraID) []string { return []string{"192.0.2.1:7000"} },
 		NewRecordOp: func(id media.CameraID, key wire.PublicKey) control.Op {
 			return control.Put(fmt.Sprint("keys/", id), key[:]).IfRevision(0)
 		},

@@ -10,8 +10,6 @@ import (
 	"example.com/fieldcam/internal/ownership/coordinator"
 )
 
-func (n *node) getIngestAddresses() []string { return *n.ingestAddresses.Load() }
-
 func (n *node) buildFanout() (err error) {
 	if n.hub, err = fanout.New(fanout.Config{
 		Mesh:           n.mesh,

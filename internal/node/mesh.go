@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -27,13 +26,6 @@ func (n *node) buildMesh() error {
 }
 
 func (n *node) applyAddresses(nodes []control.NodeInfo) {
-	var ingestAddresses []string
-	for _, info := range nodes {
-		if info.IsServing() && !slices.Contains(ingestAddresses, info.IngestAddress) {
-			ingestAddresses = append(ingestAddresses, info.IngestAddress)
-		}
-	}
 	n.mesh.SetNodes(nodes)
 	n.addressBook.SetNodes(n.cluster.Self().ID, nodes)
-	n.ingestAddresses.Store(&ingestAddresses)
 }

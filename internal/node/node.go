@@ -51,9 +51,8 @@ type node struct {
 	registry *prometheus.Registry
 	budget   memoryBudget
 
-	isStopping      atomic.Bool
-	addressBook     ingest.AddressBook
-	ingestAddresses atomic.Pointer[[]string]
+	isStopping  atomic.Bool
+	addressBook ingest.AddressBook
 
 	cluster   *cluster.Cluster
 	loop      *eventloop.Loop

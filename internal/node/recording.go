@@ -42,7 +42,7 @@ func (n *node) buildRecording() (err error) {
 	n.fleet = fleet.New(fleet.Config{
 		Store:            n.cluster.Store(),
 		ClusterKey:       n.getClusterKey().Public(),
-		IngestAddresses:  n.getIngestAddresses,
+		IngestAddresses:  n.ownership.ListAddresses,
 		ListAlternatives: n.addressBook.ListAlternatives,
 		NewRecordOp:      ownership.NewRecordOp,
 		Now:              n.readClusterTime,

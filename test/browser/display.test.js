@@ -127,7 +127,7 @@ test("the map's answer is dated, is cleared by a seek, and is dropped if it come
   await page.getByText("Unit 216").waitFor();
   await pickPlace(page);
   await getButton(page, "Watch the nearest").click();
-  assert.match(await result.textContent(), /As of \d\d:\d\d:\d\d/);
+  await result.getByText(/As of \d\d:\d\d:\d\d/).waitFor();
   const wallIds = await listWallIds(page);
   await page.keyboard.press("j");
   assert.equal(await result.textContent(), "");
@@ -206,6 +206,7 @@ test("the list's cursor stays on its camera when another leaves the list", async
   const page = await openConsole(t, "/", { prepare: (newPage) => mockFleet(newPage, () => [{ name: "A", state: firstState }, { name: "B" }, { name: "C" }]) });
   await page.getByText("3 cameras").waitFor();
   await page.getByLabel("State").selectOption("live");
+  await page.locator("#camera-list[aria-busy=false]").waitFor();
   await page.getByLabel("Search cameras").press("ArrowDown");
   firstState = "offline";
   await page.getByText("2 of 3 cameras").waitFor();

@@ -30,6 +30,10 @@ import { openCameraUploadForm } from "./upload-forms.js";
  * @property {number} [backlog_bytes]
  * @property {number} [backlog_orphaned_on]
  * @property {boolean} [spool_full]
+ * @property {string} [upload_deferred]
+ * @property {keyof typeof OVERRIDE_LABELS} [upload_override]
+ * @property {boolean} [policy_unsupported]
+ * @property {string[]} [modems_over_budget]
  * @property {string[]} [provisional_devices]
  * @property {{start: string, end: string}[]} [withheld]
  */
@@ -39,6 +43,11 @@ function createStateBadge(camera) {
   const { label, color } = describeState(camera);
   return createBadge(label, color === "text-muted" ? "" : color);
 }
+
+const OVERRIDE_LABELS = {
+  upload_within: "footage is older than its limit", spool_half_full: "the spool is half full",
+  disk_failing: "the disk is failing", upload_only: "the agent runs only to upload",
+};
 
 /** Labels by query parameter. */
 const FILTERS = {
@@ -57,6 +66,9 @@ export const CAMERA_COLUMNS = {
     createStateBadge(camera), camera.spool_full && createBadge("Spool full", "danger"),
     camera.awaiting_approval && createBadge("Refused until approved", "warning"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
+    camera.modems_over_budget && createBadge(`Past its budget: ${camera.modems_over_budget.join(", ")}`, "warning"),
+    camera.policy_unsupported && createElement("small", { className: "error" }, "The agent is too old for its upload policy, and uploads everything."),
+    camera.upload_override && createElement("small", { className: "muted" }, `Uploads despite its policy: ${OVERRIDE_LABELS[camera.upload_override]}.`),
     Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
       `Limited to ${camera.rate_limit_kbps} kbit/s: watched cameras need the capacity. Footage is kept on the camera.`),
     camera.low_rate && createElement("small", { className: "muted" }, "Live at low quality; full quality uploads later."),
@@ -67,7 +79,8 @@ export const CAMERA_COLUMNS = {
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,
   "Last contact": (camera) => createTime(camera.last_contact),
-  Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0) + (isConnected(camera) ? "" : " at last contact"),
+  Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0)
+  + (camera.upload_deferred && camera.backlog_bytes ? " only on the camera (one copy)" : "") + (isConnected(camera) ? "" : " at last contact"),
 };
 
 /** @param {import("./main.js").PageContext} context */

@@ -10,6 +10,8 @@ import { VirtualList } from "./virtual-list.js";
 /** @import { Camera } from "./camera-search.js" */
 
 const MAX_SEARCH_LENGTH = 200;
+/** After this time without a result, keys edit the search again. */
+const TYPE_AHEAD_TIMEOUT_MS = 2000;
 const STATUS_SUFFIXES = { loading: "", current: "", partial: " · only this node's cameras are up to date", outdated: " · not up to date" };
 
 /** @param {import("./camera-directory.js").Filter} filter */
@@ -25,6 +27,7 @@ export class CameraPanel {
   #shownFilter = "";
   /** @type {(() => void)[]} Keys that were pressed before the result of the typed search arrived. */
   #pendingActions = [];
+  #typeAheadUntil = 0;
   #list = new VirtualList({
     id: "camera-list", label: "Cameras",
     renderRow: (row, /** @type {Camera} */ camera) => this.#renderRow(row, camera),
@@ -99,11 +102,17 @@ export class CameraPanel {
 
   /** @param {KeyboardEvent} event */
   #handleSearchKey(event) {
-    if (event.key === "ArrowDown" || event.key === "ArrowUp") {
+    if (performance.now() < this.#typeAheadUntil && !event.ctrlKey && !event.metaKey && !event.altKey) {
+      // A key that follows Enter is meant for the feed that Enter adds.
+      event.preventDefault();
+      this.#runOnResult(() => document.activeElement !== this.#search && document.body.dispatchEvent(new KeyboardEvent("keydown", event)));
+    } else if (event.key === "ArrowDown" || event.key === "ArrowUp") {
       event.preventDefault();
       this.#runOnResult(() => this.#list.moveActiveRow(event.key === "ArrowDown" ? 1 : -1));
     } else if (event.key === "Enter") {
+      this.#typeAheadUntil = event.shiftKey ? 0 : performance.now() + TYPE_AHEAD_TIMEOUT_MS;
       this.#runOnResult(() => {
+        this.#typeAheadUntil = 0;
         const camera = this.#list.getActiveItem();
         if (camera) this.#layout.addCameras([camera.id]);
         if (camera && !event.shiftKey) this.#search.blur();

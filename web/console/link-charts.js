@@ -11,7 +11,7 @@ const MIN_SCALE_KBPS = 1000;
 const MIN_SCALE_BYTES = 2_000_000;
 
 /**
- * @typedef {{name: string, state: string, rate_kbps: number, estimate_kbps: number, rtt_ms: number, loss: number}} Modem
+ * @typedef {{name: string, state: string, rate_kbps: number, estimate_kbps: number, rtt_ms: number, loss: number, transport?: string}} Modem
  * @typedef {import("./camera-search.js").Camera & {modems?: Modem[]}} Sample
  */
 
@@ -65,7 +65,7 @@ export class LinkCharts {
       rate: reports.map((report) => report?.rate_kbps ?? 0),
     });
     return createRow(modem.name, chart, `${(modem.rate_kbps / 1000).toFixed(1)} Mbit/s`,
-      `${modem.state} · ${modem.rtt_ms} ms · ${Math.round(modem.loss * 100)}% loss`);
+      `${modem.state}${modem.transport === "tls" ? " over TLS" : ""} · ${modem.rtt_ms} ms · ${Math.round(modem.loss * 100)}% loss`);
   }
 }
 
