@@ -13,6 +13,8 @@ import (
 type Group struct {
 	Name        string `json:"name"`
 	CameraCount int    `json:"camera_count"`
+	// FormerCameraCount counts the cameras that have left the group. Its retention period also applies to their earlier footage.
+	FormerCameraCount int `json:"former_camera_count,omitempty"`
 	// RetentionSeconds is the age at which footage is deleted, or 0 if it never is.
 	RetentionSeconds int64               `json:"retention_s"`
 	Upload           UploadConfiguration `json:"upload"`

@@ -2328,6 +2328,8 @@ components:
       properties:
         camera_count:
           type: integer
+        former_camera_count:
+          type: integer
         name:
           type: string
         retention_s:

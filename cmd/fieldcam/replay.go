@@ -22,7 +22,7 @@ func newTimelineCommand() *cobra.Command {
 	var period client.TimeRange
 	return addPeriodFlags(newClientCommand("timeline CAMERA", "Show which parts of a period are saved, still uploading or missing", cobra.ExactArgs(1),
 		runOnCamera(func(in invocation, id client.CameraID) error {
-			timeline, err := in.client.GetTimeline(in.ctx, id, period)
+			timeline, err := fetchVideoTimeline(in, id, period)
 			if err != nil {
 				return err
 			}

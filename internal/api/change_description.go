@@ -24,6 +24,9 @@ const (
 	retentionKeys = "recording/retention/"
 )
 
+// maxNamedHoldCameras keeps a hold and the longest names of its cameras within one commit.
+const maxNamedHoldCameras = 4000
+
 // keysByAction has the key prefix of the objects that each action changes. Its commits also write counters.
 var keysByAction = map[string]string{
 	"camera.add":         fleet.CameraKeyPrefix,
@@ -88,7 +91,11 @@ func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) 
 		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, request.URL.RawQuery
 	case holdKeys:
 		hold := s.findChangedHold(name, op)
-		event.Cameras = convertSlice(hold.Cameras, s.describePendingCamera)
+		if len(hold.Cameras) > maxNamedHoldCameras {
+			event.CameraIDs = hold.Cameras
+		} else {
+			event.Cameras = convertSlice(hold.Cameras, s.describePendingCamera)
+		}
 		event.Detail = fmt.Sprintf("hold %s, case %s, %s", name, hold.CaseNumber, formatPeriod(hold.TimeRange))
 	case upload.CameraKeyPrefix, upload.RequestKeyPrefix:
 		id, _ := parseCameraID(name)

@@ -32,9 +32,12 @@ func (s *Server) listGroups(c *call) (client.GroupList, error) {
 	for _, name := range slices.AppendSeq(s.Upload.ListConfiguredGroups(), maps.Keys(cameraCounts)) {
 		periods[name] = 0
 	}
+	formerCounts := map[string]int{}
 	for _, camera := range s.Fleet.ListCameras() {
 		for name := range camera.FormerGroups {
-			periods[name] = 0
+			if periods[name] = 0; name != camera.Group {
+				formerCounts[name]++
+			}
 		}
 	}
 	for _, rule := range s.Recording.ListRetention() {
@@ -44,7 +47,7 @@ func (s *Server) listGroups(c *call) (client.GroupList, error) {
 	for _, name := range slices.Sorted(maps.Keys(periods)) {
 		if c.principal.CoversGroup(name) {
 			list.Groups = append(list.Groups, client.Group{
-				Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second),
+				Name: name, CameraCount: cameraCounts[name], FormerCameraCount: formerCounts[name], RetentionSeconds: int64(periods[name] / time.Second),
 				Upload: describeUploadConfiguration(s.Upload.GetGroupSettings(name), s.Upload.GetGroupPolicy(name)),
 			})
 		}

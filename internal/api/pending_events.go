@@ -31,6 +31,8 @@ type pendingEvent struct {
 	Action  string          `json:"action"`
 	Detail  string          `json:"detail,omitempty"`
 	Cameras []pendingCamera `json:"cameras,omitempty"`
+	// CameraIDs replaces Cameras for a hold whose names would not fit in its commit. Its events get the names that are current then.
+	CameraIDs []media.CameraID `json:"camera_ids,omitempty"`
 }
 
 type pendingCamera struct {
@@ -118,7 +120,7 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 		if event.Action, event.Detail = pending.Action, pending.Detail; commit.Change != "" {
 			event.Detail = strings.TrimPrefix(pending.Detail+"; "+audit.RecoveredEventNote, "; ")
 		}
-		if len(pending.Cameras) == 0 {
+		if pending.Cameras = slices.Concat(pending.Cameras, convertSlice(pending.CameraIDs, s.describePendingCamera)); len(pending.Cameras) == 0 {
 			pending.Cameras = []pendingCamera{{}}
 		}
 		for _, camera := range pending.Cameras {

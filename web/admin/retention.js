@@ -6,7 +6,7 @@ import { requestPolicyChange } from "./deletion.js";
 import { createActions, createButton, createHeading, createRegion, createTable } from "./elements.js";
 import { createField, openForm } from "./forms.js";
 
-/** @typedef {{name: string, camera_count: number, retention_s: number}} Group */
+/** @typedef {{name: string, camera_count: number, former_camera_count?: number, retention_s: number}} Group */
 
 const SECONDS_BY_UNIT = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
 
@@ -55,6 +55,7 @@ export function formatPeriod(seconds, format = formatCount) {
  */
 function openRetentionForm(group, onChange) {
   const seconds = group.retention_s;
+  const cameraCount = group.camera_count + (group.former_camera_count ?? 0);
   // The parser reads no localized numbers.
   const period = createElement("input", { defaultValue: seconds === 0 ? "" : formatPeriod(seconds, (count, unit) => `${count} ${unit}s`) });
   const submit = async () => {
@@ -65,7 +66,7 @@ function openRetentionForm(group, onChange) {
   };
   openForm({ title: `Retention of ${group.name}`, submitText: "Apply", isDestructive: true, submit },
     createField("Days to keep footage", period, "Or a period such as “2 weeks” or “7 years”. Leave this empty to keep all footage."),
-    `Older footage of ${formatCount(group.camera_count, "camera")} is deleted permanently, starting now, unless a legal hold covers it.`);
+    `Older footage of ${formatCount(cameraCount, "camera")} is deleted permanently, starting now, unless a legal hold covers it.`);
 }
 
 /** @param {string} text A period, a number of days, or "" for 0. */
