@@ -23,8 +23,7 @@ func (s *Service) executeRequest(ctx context.Context, request *coordinator.Reque
 		results[index].IsApplied = responses[index].Applied
 		results[index].Record, err = s.decodeEntry(request.Cameras[index], responses[index].Entry)
 	}
-	s.config.Logger.Debug("ownership request ended", "cameras", len(request.Cameras), "is_commit", request.Proposals != nil,
-		"duration", media.Now().Sub(startedAt), "error", err)
+	s.observeRequest(request, media.Now().Sub(startedAt), err)
 
 	s.applyInput(func(now media.Instant) { s.coordinator.HandleResponse(now, request, results, err) })
 }

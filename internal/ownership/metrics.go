@@ -1,6 +1,9 @@
 package ownership
 
 import (
+	"strconv"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -36,9 +39,23 @@ func (s *Service) logChanges(previous coordinator.Statistics) coordinator.Statis
 	return current
 }
 
+func (s *Service) observeRequest(request *coordinator.Request, duration time.Duration, err error) {
+	step := "read"
+	if request.Proposals != nil {
+		step = "commit"
+	}
+	s.requestDurations.WithLabelValues(step, strconv.FormatBool(request.IsWatched())).Observe(duration.Seconds())
+	s.config.Logger.Debug("ownership request ended", "step", step, "cameras", len(request.Cameras), "watched", request.IsWatched(),
+		"duration", duration, "error", err)
+}
+
 // registerMetrics exposes the coordinator's plain counters, which are read only when scraped.
 func (s *Service) registerMetrics() {
 	factory := promauto.With(s.config.Registerer)
+	s.requestDurations = factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "fieldcam_ownership_request_seconds", Help: "Duration of the reads and commits that change records.",
+		Buckets: []float64{0.01, 0.03, 0.1, 0.3, 1},
+	}, []string{"step", "watched"})
 	addCounter := func(name, help string, labels prometheus.Labels, getValue func(statistics) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: "fieldcam_ownership_" + name, Help: help, ConstLabels: labels},
 			func() float64 { return float64(getValue(s.getStatistics())) })

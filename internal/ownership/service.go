@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
@@ -24,11 +26,12 @@ const (
 
 // Service is one process's ownership and replication.
 type Service struct {
-	config      Config
-	nodes       *control.NodeTable
-	stopWatch   func()
-	topology    atomic.Pointer[placement.Topology]
-	isViewStale atomic.Bool
+	config           Config
+	nodes            *control.NodeTable
+	stopWatch        func()
+	requestDurations *prometheus.HistogramVec
+	topology         atomic.Pointer[placement.Topology]
+	isViewStale      atomic.Bool
 	// wakeup tells Run of new input.
 	wakeup chan struct{}
 

@@ -20,6 +20,9 @@ type Request struct {
 	startedAt media.Instant
 }
 
+// IsWatched reports whether viewers wait for the request's cameras.
+func (r *Request) IsWatched() bool { return r.priority == priorityWatched }
+
 // Result is the outcome of a Request for one camera.
 type Result struct {
 	// Record is the camera's record after the request, or nil if it has none.

@@ -19,8 +19,10 @@ const (
 	abandonedSealTimeout = 500 * time.Millisecond
 	// recoveryDelay is how long a node leaves a takeover to the node that should make it.
 	recoveryDelay = 2 * time.Second
-	// startupTimeout is how long a new process waits for all nodes before it assigns pairs among some.
+	// A new process waits for all nodes before it assigns pairs among some: for startupTimeout, or until none has arrived for
+	// arrivalTimeout. Nodes that start together have all waited for the same quorum.
 	startupTimeout = 2 * time.Second
+	arrivalTimeout = 750 * time.Millisecond
 )
 
 // controlOutage tracks the last period in which the control state did not answer. This process may then have been the one
@@ -88,7 +90,7 @@ func (c *Coordinator) getRecoveryTime(pair record.Pair, appliedAt media.Instant)
 		}
 	}
 	if !c.view.IsComplete() {
-		deadline = max(deadline, c.startedAt.Add(startupTimeout))
+		deadline = max(deadline, min(c.startedAt.Add(startupTimeout), c.view.GetLastArrivalTime().Add(arrivalTimeout)))
 	}
 	return deadline
 }

@@ -146,6 +146,16 @@ func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })
 }
 
+// GetLastArrivalTime returns when the latest of the subcluster's reachable nodes became so.
+func (v *View) GetLastArrivalTime() (arrivedAt media.Instant) {
+	for _, node := range v.nodes {
+		if node.Reachable {
+			arrivedAt = max(arrivedAt, node.ChangedAt)
+		}
+	}
+	return arrivedAt
+}
+
 // IsResponsible reports whether this process acts first for a camera that has no live member. The
 // cameras are divided among the reachable nodes of the subcluster, so that their commits do not conflict.
 func (v *View) IsResponsible(camera media.CameraID) bool {
