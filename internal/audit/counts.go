@@ -49,15 +49,16 @@ func (d *database) dropAllIf(mayDrop func(index.Cursors) bool) (isDropped bool, 
 		if isDropped = mayDrop(d.counts); !isDropped { // Each change of counts holds insertMutex.
 			return nil
 		}
-		d.countMutex.Lock()
-		clear(d.counts)
-		d.countMutex.Unlock()
 		defer d.openAlerts.invalidate()
 		d.openCount.Add(1)
 		writes := db.NewBatch()
 		defer writes.Close()
-		return errors.Join(writes.DeleteRange(nil, []byte{keyVersion}, nil), writes.DeleteRange([]byte{keyVersion + 1}, []byte{0xff}, nil),
+		err := errors.Join(writes.DeleteRange(nil, []byte{keyVersion}, nil), writes.DeleteRange([]byte{keyVersion + 1}, []byte{0xff}, nil),
 			writes.Commit(pebble.NoSync))
+		d.countMutex.Lock()
+		defer d.countMutex.Unlock()
+		clear(d.counts)
+		return err
 	})
 	return isDropped, err
 }

@@ -86,7 +86,7 @@ type Stream struct {
 func (s *Service) AddStream(config StreamConfig) *Stream {
 	prefix := "/index/v1/streams/" + config.Name
 	stream := &Stream{
-		service: s, config: config, senders: map[mesh.NodeID]*sender{}, sources: map[Origin]sourceLease{},
+		service: s, config: config, origin: NewOrigin(), senders: map[mesh.NodeID]*sender{}, sources: map[Origin]sourceLease{},
 		pushMethod:    rpc.Method[pushRequest, pushResponse]{Path: prefix + "/push", MaxRequestBytes: 2 * MaxBatchBytes},
 		backlogMethod: rpc.Method[backlogRequest, Cursors]{Path: prefix + "/backlog", MaxRequestBytes: 1 << 10},
 	}

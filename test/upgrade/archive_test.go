@@ -5,15 +5,18 @@ package upgrade
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -43,96 +46,106 @@ func (u *upgrade) fetchBody(url string) string {
 	return string(body)
 }
 
-func TestReleasedNodeNeverTakesArchivedFootageForMissing(t *testing.T) {
-	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
-	u.buildRelease(rollingCommit)
-	u.encodeClip("clip.mp4", "320x180")
-	u.startReleasedCluster()
-	u.writeFile("recorded.key", u.runCommand(u.released, "camera", "add", "recorded", "--group", "patrol"))
-	u.runCommand(u.released, formatAgentArguments("recorded", "--source", "clip.mp4")...)
-	footage := u.replayCamera(u.released, "recorded")
-	startNode := func(program string, index int) {
-		u.nodes[index] = u.startProcess(program, "node", "--config", formatConfigName(index))
-	}
-	// The command would ask another node after an error, so this uses the API.
-	queryLastNode := func(path string) string {
-		return u.fetchBody(u.urls[2] + "/api/v1/cameras/1/" + path + "?start=2020-01-01T00:00:00Z&end=2100-01-01T00:00:00Z")
-	}
-
-	options := s3test.Start(t).Options
-	for index := range 2 {
-		u.stopProcesses(syscall.SIGTERM, u.nodes[index])
-		u.configureArchive(index, options)
-		startNode(u.current, index)
-		u.waitUntilReady(u.current)
-	}
-	u.runCommand(u.current, "cluster", "backup", "control.backup", "--config", formatConfigName(0))
-	u.waitUntil("uploads count as stalled", func() bool {
-		status := queryJSON[client.Status](u.site, u.current, "status", "--server", u.urls[0], "--token-file", "token")
-		require.Zero(t, status.Archive.ObjectCount, "the archive has started beside a released node")
-		return slices.ContainsFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmArchiveStalled })
-	})
-	assert.Contains(t, queryLastNode("timeline"), `"saved"`)
-
-	u.stopProcesses(syscall.SIGTERM, u.nodes[2])
-	require.NoError(t, os.RemoveAll(filepath.Join(u.directory, "data2", "recordings")))
-	u.waitUntil("all footage is evicted", func() bool {
-		segments, err := filepath.Glob(filepath.Join(u.directory, "data?", "recordings", "*.segment"))
-		return err == nil && len(segments) == 0
-	})
-	startNode(u.released, 2)
-	u.waitUntil("the released node answers", func() bool { return queryLastNode("timeline") != "" })
-	for _, path := range []string{"timeline", "positions"} {
-		assert.Contains(t, queryLastNode(path), `"unavailable"`)
-	}
-
-	// The node has no archive setting.
-	u.stopProcesses(syscall.SIGTERM, u.nodes[2])
-	startNode(u.current, 2)
-	u.waitUntilReady(u.current)
-	assert.Contains(t, queryLastNode("timeline"), `"saved"`)
-	assert.True(t, footage == u.runCommand(u.current, "replay", "recorded", "--start", "1h", "--server", u.urls[2], "--token-file", "token"))
-}
-
 func (u *upgrade) configureArchive(index int, options bucket.Options) {
-	settings, err := os.ReadFile(filepath.Join(u.directory, formatConfigName(index)))
-	require.NoError(u.t, err)
-	u.writeFile(formatConfigName(index), strings.Replace(string(settings), "storage: {", "storage: {repair_delay: 5s, ", 1)+fmt.Sprintf(
+	u.writeFile(formatConfigName(index), strings.Replace(u.readFile(formatConfigName(index)), "storage: {", "storage: {repair_delay: 5s, ", 1))
+	u.appendSettings(index, fmt.Sprintf(
 		"archive: {endpoint: %q, bucket: %q, region: %q, access_key_id: %q, secret_access_key: %q, object_duration: 1s, local_retention: 1s}\n",
 		options.Endpoint, options.Bucket, options.Region, options.AccessKeyID, options.SecretAccessKey))
 }
 
-func TestReleasedArchiveStaysReadableThroughARollingUpgrade(t *testing.T) {
-	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
-	u.buildRelease(archiveCommit)
-	u.encodeClip("clip.mp4", "320x180")
-	options := s3test.Start(t).Options
-	for index := range nodeCount {
-		u.configureArchive(index, options)
-	}
-	u.startReleasedCluster()
-	u.runCommand(u.released, "cluster", "backup", "control.backup", "--config", formatConfigName(0))
-	for upgradedCount := range nodeCount + 1 {
-		if index := upgradedCount - 1; index >= 0 {
-			u.stopProcesses(syscall.SIGTERM, u.nodes[index])
-			u.nodes[index] = u.startProcess(u.current, "node", "--config", formatConfigName(index))
-			u.waitUntilReady(u.released)
-		}
-		camera := fmt.Sprint("camera", upgradedCount)
+// runOnNode is runCommand with only the node at index as the server.
+func (u *upgrade) runOnNode(index int, program string, arguments ...string) string {
+	return u.runCommand(program, append(arguments, "--server", u.urls[index], "--token-file", "token")...)
+}
+
+// recordArchivedClips records a clip on each of cameras, and waits until only the archive has them.
+func (u *upgrade) recordArchivedClips(cameras ...string) {
+	var agents []*exec.Cmd
+	for _, camera := range cameras {
 		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
-		u.runCommand(u.released, formatAgentArguments(camera, "--source", "clip.mp4")...)
-		u.waitUntil("the archive has the footage of "+camera, func() bool {
-			return int(queryJSON[client.Status](u.site, u.current, "status").Archive.ObjectCount) > upgradedCount
-		})
-		u.waitUntil("all footage is evicted", func() bool {
-			segments, err := filepath.Glob(filepath.Join(u.directory, "data?", "recordings", "*.segment"))
-			return err == nil && len(segments) == 0
-		})
-		for index := range upgradedCount + 1 {
-			for _, url := range u.urls {
-				footage := u.runCommand(u.current, "replay", fmt.Sprint("camera", index), "--start", "1h", "--server", url, "--token-file", "token")
-				require.Equal(t, clipFrameCount, u.countFrames(footage), "camera%d on %s, with %d nodes upgraded", index, url, upgradedCount)
-			}
-		}
+		agents = append(agents, u.startProcess(u.released, formatAgentArguments(camera, "--source", "clip.mp4")...))
 	}
+	for _, agent := range agents {
+		require.NoError(u.t, agent.Wait())
+	}
+	u.waitUntil("all footage is evicted", func() bool {
+		segments, err := filepath.Glob(filepath.Join(u.directory, "data*", "recordings", "*.segment"))
+		return err == nil && len(segments) == 0
+	})
+}
+
+func TestArchiveAuditLogAndModemUsageOpenWholeOnEveryNode(t *testing.T) {
+	for _, test := range []struct {
+		commit    string
+		nodeCount int
+	}{{archiveCommit, 3}, {countyCommit, 3}, {countyCommit, 15}} {
+		t.Run(fmt.Sprintf("%s with %d nodes", test.commit, test.nodeCount), func(t *testing.T) {
+			u := &upgrade{site: newSite(t, test.nodeCount), current: clustertest.BuildBinary(t)}
+			u.buildRelease(test.commit)
+			u.encodeClip("clip.mp4", "320x180")
+			options := s3test.Start(t).Options
+			for index := range u.nodes {
+				u.configureArchive(index, options)
+				u.appendSettings(index, fmt.Sprintf("failure_domain: site%d\n", 3*index/test.nodeCount))
+			}
+			u.startReleasedCluster()
+			u.runCommand(u.released, "cluster", "backup", "control.backup", "--config", formatConfigName(0))
+			cameras := []string{"camera0", "camera1", "camera2", "camera3", "camera4"}
+			u.recordArchivedClips(cameras...)
+			for index := range u.nodes {
+				u.runOnNode(index, u.released, "event", "alert", cameras[index%len(cameras)], fmt.Sprint("Alert of node ", index))
+			}
+			u.waitUntil("each camera has modem usage", func() bool {
+				usage := u.runCommand(u.released, "modem", "usage")
+				return !slices.ContainsFunc(cameras, func(camera string) bool { return !strings.Contains(usage, camera) })
+			})
+			footage := u.replayCamera(u.released, cameras[0])
+			require.Equal(t, clipFrameCount, u.countFrames(footage))
+			auditEvents := queryJSON[[]client.AuditEvent](u.site, u.released, "audit", "--limit", "1000")
+			usage := u.waitForFinalUsage()
+			u.stopProcesses(syscall.SIGTERM, u.nodes...)
+
+			u.startAllNodes(u.current)
+			u.recordArchivedClips("upgraded")
+			checkNode := func(index int) {
+				var events []client.AuditEvent
+				require.NoError(t, json.Unmarshal([]byte(u.runOnNode(index, u.released, "audit", "--limit", "1000", "--json")), &events))
+				assert.Subset(t, events, auditEvents, "node %d", index)
+				assert.Equal(t, test.nodeCount, strings.Count(u.runOnNode(index, u.released, "event", "open"), "Alert of node"), "node %d", index)
+				assert.Equal(t, usage, u.runOnNode(index, u.released, "modem", "usage", "--search", "camera", "--json"), "node %d", index)
+			}
+			for index := range u.nodes {
+				checkNode(index)
+				for _, camera := range append(cameras, "upgraded") {
+					assert.True(t, footage == u.runOnNode(index, u.current, "replay", camera, "--start", "1h"), "%s on node %d", camera, index)
+				}
+			}
+			nodes := queryJSON[client.Status](u.site, u.current, "status").Nodes
+			indexDomains := map[string]bool{}
+			for _, node := range nodes {
+				assert.Zero(t, node.Subcluster, "the cluster opens as one subcluster")
+				if node.Index {
+					indexDomains[node.FailureDomain] = true
+				}
+			}
+			assert.Len(t, indexDomains, 3)
+
+			// By now the other nodes may have dropped their copies.
+			u.stopProcesses(syscall.SIGKILL, u.nodes...)
+			u.startAllNodes(u.current)
+			checkNode(test.nodeCount - 1)
+		})
+	}
+}
+
+// waitForFinalUsage returns the usage list once it has not changed for longer than the interval at which owners store it.
+func (u *upgrade) waitForFinalUsage() (usage string) {
+	changedAt := time.Now()
+	u.waitUntil("the modem usage is final", func() bool {
+		if latest := u.runCommand(u.released, "modem", "usage", "--search", "camera", "--json"); latest != usage {
+			usage, changedAt = latest, time.Now()
+		}
+		return time.Since(changedAt) > 12*time.Second
+	})
+	return usage
 }

@@ -14,8 +14,8 @@ import (
 )
 
 func TestPauseIsNeverCapturedOnlyIfNoEarlierReleaseReplacedTheDevice(t *testing.T) {
-	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
-	u.buildRelease(rollingCommit)
+	u := &upgrade{site: newSite(t, defaultNodeCount), current: clustertest.BuildBinary(t)}
+	u.buildRelease(audioCommit)
 	u.runCommand("ffmpeg", "-nostdin", "-f", "lavfi", "-i", "testsrc2=r=25:d=5:s=160x90", "-vf", "select='lt(t,1)+gte(t,4)'",
 		"-fps_mode", "passthrough", "-c:v", "libx264", "-g", "25", "-bf", "0", "paused.mp4")
 	u.startReleasedCluster()
@@ -31,10 +31,7 @@ func TestPauseIsNeverCapturedOnlyIfNoEarlierReleaseReplacedTheDevice(t *testing.
 	u.runCommand(u.released, "agent", "--key-file", "approved.key", "--spool-dir", "replacement.spool", "--source", "paused.mp4")
 	u.runCommand(u.released, "camera", "approve-device", "approved")
 	u.stopProcesses(syscall.SIGKILL, u.nodes...)
-	for index := range nodeCount {
-		u.startNode(u.current, index)
-	}
-	u.waitUntilReady(u.current)
+	u.startAllNodes(u.current)
 	for _, camera := range cameras {
 		ranges := queryJSON[[]client.TimelineRange](u.site, u.current, "timeline", camera, "--start", "1h")
 		savedIndex := slices.IndexFunc(ranges, func(part client.TimelineRange) bool { return part.State == "saved" })

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	nodeCount      = 3
-	commandTimeout = 2 * time.Minute
-	pollInterval   = 100 * time.Millisecond
+	defaultNodeCount = 3
+	commandTimeout   = 2 * time.Minute
+	pollInterval     = 100 * time.Millisecond
 )
 
 // site is a cluster and its administrator's computer, set up only through commands, so that any
@@ -36,8 +36,8 @@ type site struct {
 	nodes     []*exec.Cmd
 }
 
-func newSite(t *testing.T) *site {
-	s := &site{t: t, directory: t.TempDir()}
+func newSite(t *testing.T, nodeCount int) *site {
+	s := &site{t: t, directory: t.TempDir(), nodes: make([]*exec.Cmd, nodeCount)}
 	var ports loopback.PortAllocator
 	t.Cleanup(ports.ReleasePorts)
 	host := loopback.DrawSubnet()
@@ -120,7 +120,25 @@ func (s *site) stopProcesses(signal syscall.Signal, processes ...*exec.Cmd) {
 }
 
 func (s *site) startNode(program string, index int) {
-	s.nodes = append(s.nodes[:index], s.startProcess(program, "node", "--config", formatConfigName(index)))
+	s.nodes[index] = s.startProcess(program, "node", "--config", formatConfigName(index))
+}
+
+// startAllNodes starts the nodes together, and waits until they are ready.
+func (s *site) startAllNodes(program string) {
+	for index := range s.nodes {
+		s.startNode(program, index)
+	}
+	s.waitUntilReady(program)
+}
+
+func (s *site) appendSettings(index int, lines string) {
+	s.writeFile(formatConfigName(index), s.readFile(formatConfigName(index))+lines)
+}
+
+func (s *site) readFile(name string) string {
+	text, err := os.ReadFile(filepath.Join(s.directory, name))
+	require.NoError(s.t, err)
+	return string(text)
 }
 
 // joinNodes starts the first node, which has the control state, and joins the others to it.
@@ -132,7 +150,7 @@ func (s *site) joinNodes(program string) {
 		token, err = s.newCommand(s.t.Context(), program, "cluster", "token", "--config", formatConfigName(0)).Output()
 		return err == nil
 	})
-	for index := 1; index < nodeCount; index++ {
+	for index := 1; index < len(s.nodes); index++ {
 		s.runCommand(program, "cluster", "join", strings.TrimSpace(string(token)), "--config", formatConfigName(index))
 		s.startNode(program, index)
 	}
@@ -147,13 +165,16 @@ func (s *site) waitUntilReady(program string) {
 			if json.Unmarshal(output, &status) != nil {
 				return false
 			}
-			readyCount := 0
+			reachableCount, voterCount := 0, 0
 			for _, node := range status.Nodes {
-				if node.Reachable && node.Voter {
-					readyCount++
+				if node.Reachable {
+					reachableCount++
+				}
+				if node.Voter {
+					voterCount++
 				}
 			}
-			return status.HasQuorum && readyCount == nodeCount && status.Storage.RepairComplete
+			return status.HasQuorum && reachableCount == len(s.nodes) && voterCount >= min(len(s.nodes), 5) && status.Storage.RepairComplete
 		})
 	}
 }

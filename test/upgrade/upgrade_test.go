@@ -24,13 +24,19 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
-var releasedCommits = []string{formatZeroCommit, rollingCommit, archiveCommit}
+var releasedCommits = []string{formatZeroCommit, audioCommit, archiveCommit, countyCommit}
 
 // formatZeroCommit is the release whose agents record no audio, and are refused by the current nodes.
 const formatZeroCommit = "25b47ab"
 
+// audioCommit is the first release whose agents the current nodes accept.
+const audioCommit = "8e56d09"
+
 // archiveCommit is the first release with an archive, and with spools of format version 3.
 const archiveCommit = "997b6b5"
+
+// countyCommit is the last release without subclusters, in which every node has the whole audit log.
+const countyCommit = "ee665e8"
 
 const clipFrameCount = 75
 
@@ -53,16 +59,13 @@ type storedState struct {
 func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 	for _, commit := range releasedCommits {
 		t.Run(commit, func(t *testing.T) {
-			u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t), hasReleasedAudio: commit != formatZeroCommit}
+			u := &upgrade{site: newSite(t, defaultNodeCount), current: clustertest.BuildBinary(t), hasReleasedAudio: commit != formatZeroCommit}
 			u.buildRelease(commit)
 			u.encodeClip("clip.mp4", "320x180")
 			u.encodeClip("low.mp4", "160x90")
 			stored := u.writeReleasedState()
 
-			for index := range nodeCount {
-				u.startNode(u.current, index)
-			}
-			u.waitUntilReady(u.current)
+			u.startAllNodes(u.current)
 			u.checkStoredState(stored)
 			u.checkSpoolsUpload(stored)
 			if u.hasReleasedAudio {
@@ -79,7 +82,7 @@ func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 			stored.retention = u.readState(u.current).retention
 
 			u.stopProcesses(syscall.SIGKILL, u.nodes...)
-			for index := range nodeCount {
+			for index := range u.nodes {
 				require.NoError(t, os.RemoveAll(filepath.Join(u.directory, fmt.Sprint("state", index))))
 			}
 			u.runCommand(u.current, "cluster", "restore", "control.backup", "--config", formatConfigName(0))

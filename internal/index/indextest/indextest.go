@@ -4,6 +4,8 @@ package indextest
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -58,7 +60,7 @@ func StartService(t testing.TB, transport index.Mesh) *index.Service {
 	return service
 }
 
-// CutMesh is a mesh whose failure detector suspects the nodes of SetCutNodes.
+// CutMesh is a mesh that suspects the nodes of SetCutNodes, and fails new requests to them.
 type CutMesh struct {
 	*mesh.Mesh
 	cutNodes sync.Map
@@ -91,4 +93,12 @@ func (m *CutMesh) Peers() []mesh.PeerState {
 		peers[position].Reachable = m.IsReachable(peers[position].Member.Node)
 	}
 	return peers
+}
+
+// SendRequest implements index.Mesh.
+func (m *CutMesh) SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
+	if _, isCut := m.cutNodes.Load(node); isCut {
+		return fmt.Errorf("request %s from node %d: the link is cut", path, node)
+	}
+	return m.Mesh.SendRequest(ctx, node, method, path, body, readBody)
 }
