@@ -11,7 +11,6 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/recording"
@@ -90,14 +89,10 @@ func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool)
 	})
 }
 
-// collectEvents waits until another node has the alerts and audit events of node. It returns false if node does not answer and
+// collectEvents waits until another index node has the alerts and audit events of node. It returns false if node does not answer and
 // may be running, or went silent before it stopped: a node that is cut off confirms events that only its own disk has.
 func (s *Server) collectEvents(ctx context.Context, node control.NodeInfo) bool {
-	if node.ID == s.Mesh.Self().Node {
-		s.Audit.WaitUntilDurable(ctx)
-		return s.reachesAnyNode()
-	}
-	if coverage, err := s.Audit.CollectEvents(ctx, audit.Recorded); err == nil && !coverage.IsLocal && !slices.Contains(coverage.Unreachable, node.ID) {
+	if s.Index.ConfirmHandOver(ctx, node.ID) {
 		return true
 	}
 	if s.Mesh.GetNodeState(node.ID).WentSilent {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// alertPollPeriod is how long an index node holds a poll for which it has no change.
-	alertPollPeriod = time.Second
+	alertPollPeriod = 500 * time.Millisecond
 	// maxFeedChanges bounds the history of a feed. A subscriber that is further behind gets all open alerts.
 	maxFeedChanges = 256
 )

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// alertPollTimeout leaves an index node two seconds beyond alertPollPeriod to compare itself with the other nodes.
-	alertPollTimeout      = alertPollPeriod + 2*time.Second
+	// alertPollTimeout bounds how long an index node that sends heartbeats, but does not answer, delays an alert.
+	alertPollTimeout      = alertPollPeriod + time.Second
 	minAlertRetryInterval = 50 * time.Millisecond
 	maxAlertRetryInterval = time.Second
 	// deliveryMargin exceeds the time in which an alert that is not cut off reaches the subscribers.

@@ -13,18 +13,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/textmatch"
 )
 
 // IncidentQuery selects alerts and bookmarks.
 type IncidentQuery struct {
-	// Cameras has the current name of each camera to search. An empty map matches nothing.
-	Cameras map[media.CameraID]string
+	// Cameras, unless it is nil, limits the search.
+	Cameras []media.CameraID
+	// GetVisibleName returns the current name of a camera, or "" to leave it out. It is called concurrently, and only
+	// for the cameras that the search meets.
+	GetVisibleName func(media.CameraID) string
 	// Period selects by the marked time. A zero End means no upper bound.
 	Period media.TimeRange
 	// Action is ActionAlert, ActionBookmark, or empty for both.
 	Action string
-	// Each word of Text must be a part of the marker's text, actor, or camera name at the event or now, under textmatch.Fold.
+	// Each word of Text must be a part of the marker's text, actor, or camera name at the event or now, under textmatch.Fold
+	// and with or without its hyphens.
 	Text string
 	// Before is the IncidentPage.Next of an earlier search.
 	Before []byte
@@ -123,13 +126,11 @@ func readRelatedMarkers(db *pebble.DB, markers []Marker) (related []Marker, err 
 // findIncidents returns sorted cursors, among which are those of the first limit matches.
 func (d *database) findIncidents(ctx context.Context, query IncidentQuery, limit int) ([][]byte, error) {
 	var (
-		scans     errgroup.Group
-		isStarted [incidentPartitionCount]bool
-		matches   [incidentPartitionCount][][]byte
+		scans   errgroup.Group
+		matches [incidentPartitionCount][][]byte
 	)
-	for camera := range query.Cameras {
-		if partition := getIncidentPartition(camera); !isStarted[partition] {
-			isStarted[partition] = true
+	for partition := range byte(incidentPartitionCount) {
+		if query.Cameras == nil || slices.ContainsFunc(query.Cameras, func(camera media.CameraID) bool { return getIncidentPartition(camera) == partition }) {
 			scans.Go(func() (err error) {
 				matches[partition], err = d.scanIncidentPartition(ctx, query, partition, limit)
 				return err
@@ -157,30 +158,15 @@ func (d *database) scanIncidentPartition(ctx context.Context, query IncidentQuer
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil, nil
 	}
-	var words [][]byte
-	for _, word := range textmatch.SplitWords(query.Text) {
-		words = append(words, []byte(word))
-	}
-	foldedNames := map[media.CameraID][]byte{}
-	for camera, name := range query.Cameras {
-		if getIncidentPartition(camera) == partition {
-			foldedNames[camera] = []byte(textmatch.Fold(name))
-		}
-	}
+	matcher := newIncidentMatcher(query)
 	err = d.scanRange(lower, upper, func(_ *pebble.DB, iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid() && len(cursors) < limit && ctx.Err() == nil; iterator.Next() {
-			cursor, value := iterator.Key()[incidentPrefixSize:], iterator.Value()
-			camera, _ := decodeMarkerSuffix(cursor[8:])
-			name, isSelected := foldedNames[camera]
-			if isSelected && (query.Action == "" || query.Action[0] == value[0]) && containsAll(value[1:], name, words) {
+			cursor := iterator.Key()[incidentPrefixSize:]
+			if camera, _ := decodeMarkerSuffix(cursor[8:]); matcher.matchesEntry(camera, iterator.Value()) {
 				cursors = append(cursors, slices.Clone(cursor))
 			}
 		}
 		return ctx.Err()
 	})
 	return cursors, err
-}
-
-func containsAll(text, name []byte, words [][]byte) bool {
-	return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) && !bytes.Contains(name, word) })
 }

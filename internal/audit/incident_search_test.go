@@ -16,12 +16,13 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func newCameraSet(first, last media.CameraID) map[media.CameraID]string {
-	cameras := map[media.CameraID]string{}
-	for camera := first; camera <= last; camera++ {
-		cameras[camera] = fmt.Sprint("Engine ", 700+camera)
+func selectCameras(first, last media.CameraID) func(media.CameraID) string {
+	return func(camera media.CameraID) string {
+		if camera < first || camera > last {
+			return ""
+		}
+		return fmt.Sprint("Engine ", 700+camera)
 	}
-	return cameras
 }
 
 // searchMarkedTimes reads all pages of two markers each.
@@ -43,7 +44,7 @@ var incidentEvents = []Event{
 	{Time: 100, Action: ActionAlert, Camera: 1, Detail: "Shots fired", Marker: MarkerReference{Number: 1, Time: 30, Press: 7}},
 	{Time: 101, Action: ActionBookmark, Camera: 2, Detail: "Arrest at Café O’Neil", Marker: MarkerReference{Number: 1, Time: 10}},
 	{Time: 102, Action: ActionBookmark, Camera: 9, CameraName: "Unit 214", Detail: "arrest", Marker: MarkerReference{Number: 1, Time: 40}},
-	{Time: 103, Action: ActionBookmark, Camera: 3, Actor: "desk1", Marker: MarkerReference{Number: 1, Time: 30}},
+	{Time: 103, Action: ActionBookmark, Camera: 3, Actor: "desk1", Detail: "pick-up, plate ABC-1234", Marker: MarkerReference{Number: 1, Time: 30}},
 	{Time: 104, Action: ActionAcknowledge, Camera: 1, Marker: MarkerReference{Number: 1, Time: 30, Press: 7}},
 	// These repeat the first event after a failover, and from a restored spool.
 	{Time: 105, Action: ActionAlert, Camera: 1, Detail: "Shots fired", Marker: MarkerReference{Number: 1, Time: 31, Press: 7}},
@@ -51,28 +52,31 @@ var incidentEvents = []Event{
 }
 
 func TestIncidentSearchListsEachMatchOnceByMarkedTime(t *testing.T) {
-	log, all := newFilledLog(t, incidentEvents...), newCameraSet(1, 9)
+	log, all := newFilledLog(t, incidentEvents...), selectCameras(1, 9)
 	for name, test := range map[string]struct {
 		query    IncidentQuery
 		expected []media.Timestamp
 	}{
-		"all":                       {IncidentQuery{Cameras: all}, []media.Timestamp{40, 30, 30, 10}},
-		"no camera":                 {IncidentQuery{}, nil},
-		"one camera of a partition": {IncidentQuery{Cameras: newCameraSet(9, 9)}, []media.Timestamp{40}},
-		"alerts":                    {IncidentQuery{Cameras: all, Action: ActionAlert}, []media.Timestamp{30}},
-		"folded words in any order": {IncidentQuery{Cameras: all, Text: "o'neil  CAFE"}, []media.Timestamp{10}},
-		"text and camera name":      {IncidentQuery{Cameras: all, Text: "214 rest"}, []media.Timestamp{40}},
-		"text and current name":     {IncidentQuery{Cameras: all, Text: "engine 709 rest"}, []media.Timestamp{40}},
-		"actor":                     {IncidentQuery{Cameras: all, Text: "desk1"}, []media.Timestamp{30}},
-		"half-open period":          {IncidentQuery{Cameras: all, Period: media.TimeRange{Start: 30, End: 40}}, []media.Timestamp{30, 30}},
-		"cursor before the period":  {IncidentQuery{Cameras: all, Period: media.TimeRange{Start: 30}, Before: encodeDescendingTime(nil, 5)}, nil},
+		"all":                       {IncidentQuery{GetVisibleName: all}, []media.Timestamp{40, 30, 30, 10}},
+		"no camera":                 {IncidentQuery{Cameras: []media.CameraID{}, GetVisibleName: all}, nil},
+		"no visible camera":         {IncidentQuery{GetVisibleName: selectCameras(0, 0)}, nil},
+		"without hyphens":           {IncidentQuery{GetVisibleName: all, Text: "abc1234 pickup"}, []media.Timestamp{30}},
+		"with other hyphens":        {IncidentQuery{GetVisibleName: all, Text: "abc-12-34 pick up"}, []media.Timestamp{30}},
+		"one camera of a partition": {IncidentQuery{Cameras: []media.CameraID{9}, GetVisibleName: all}, []media.Timestamp{40}},
+		"alerts":                    {IncidentQuery{GetVisibleName: all, Action: ActionAlert}, []media.Timestamp{30}},
+		"folded words in any order": {IncidentQuery{GetVisibleName: all, Text: "o'neil  CAFE"}, []media.Timestamp{10}},
+		"text and camera name":      {IncidentQuery{GetVisibleName: all, Text: "214 rest"}, []media.Timestamp{40}},
+		"text and current name":     {IncidentQuery{GetVisibleName: all, Text: "engine 709 rest"}, []media.Timestamp{40}},
+		"actor":                     {IncidentQuery{GetVisibleName: all, Text: "desk1"}, []media.Timestamp{30}},
+		"half-open period":          {IncidentQuery{GetVisibleName: all, Period: media.TimeRange{Start: 30, End: 40}}, []media.Timestamp{30, 30}},
+		"cursor before the period":  {IncidentQuery{GetVisibleName: all, Period: media.TimeRange{Start: 30}, Before: encodeDescendingTime(nil, 5)}, nil},
 	} {
 		require.Equal(t, test.expected, searchMarkedTimes(t, log, test.query), name)
 	}
 }
 
 func TestIncidentSearchIsIncompleteUntilUnindexedEventsAreBackfilled(t *testing.T) {
-	log, query := openLog(t, meshtest.New(t, 1).Meshes[0], vfs.NewMem()), IncidentQuery{Cameras: newCameraSet(1, 9)}
+	log, query := openLog(t, meshtest.New(t, 1).Meshes[0], vfs.NewMem()), IncidentQuery{GetVisibleName: selectCameras(1, 9)}
 	_, err := log.database.insertBatch(eventBatch{Origin: 1, Events: incidentEvents[:3]})
 	require.NoError(t, err)
 	require.NoError(t, log.database.pebble.DeleteRange([]byte{keyIncident}, []byte{keyIndexedCount + 1}, pebble.Sync))
@@ -88,9 +92,9 @@ func TestIncidentSearchIsIncompleteUntilUnindexedEventsAreBackfilled(t *testing.
 	require.Equal(t, []media.Timestamp{40, 30, 30, 10}, searchMarkedTimes(t, log, query))
 }
 
-// BenchmarkSearchIncidents reads one page from a million markers on disk: a year of 4,000 unevenly busy cameras.
+// BenchmarkSearchIncidents reads one page from a million markers on disk: 100,000 unevenly busy cameras.
 func BenchmarkSearchIncidents(b *testing.B) {
-	const markerCount, cameraCount, interval = 1_000_000, 4000, 30 * time.Second
+	const markerCount, cameraCount, interval = 1_000_000, 100_000, 30 * time.Second
 	log, err := Open(Config{
 		Directories: []string{b.TempDir()}, Index: indextest.StartService(b, meshtest.New(b, 1).Meshes[0]), Logger: slog.New(slog.DiscardHandler),
 		Now: func() media.Timestamp { return 0 },
@@ -114,11 +118,11 @@ func BenchmarkSearchIncidents(b *testing.B) {
 			batch.Events = nil
 		}
 	}
-	all, day := newCameraSet(1, cameraCount), media.TimeRange{Start: start.Add(2400 * time.Hour), End: start.Add(2424 * time.Hour)}
+	all, day := selectCameras(1, cameraCount), media.TimeRange{Start: start.Add(2400 * time.Hour), End: start.Add(2424 * time.Hour)}
 	for name, query := range map[string]IncidentQuery{
-		"rare text": {Cameras: all, Text: "27-000007"}, "common text": {Cameras: all, Text: "arrest"}, "period": {Cameras: all, Period: day},
-		"one unit": {Cameras: newCameraSet(3999, 3999)}, "small group": {Cameras: newCameraSet(3990, 3999)},
-		"small group and text": {Cameras: newCameraSet(3990, 3999), Text: "pursuit ended"},
+		"rare text": {GetVisibleName: all, Text: "27-000007"}, "common text": {GetVisibleName: all, Text: "arrest"}, "period": {GetVisibleName: all, Period: day},
+		"one unit": {Cameras: []media.CameraID{cameraCount - 1}, GetVisibleName: all}, "small group": {GetVisibleName: selectCameras(cameraCount-100, cameraCount)},
+		"small group and text": {GetVisibleName: selectCameras(cameraCount-100, cameraCount), Text: "arrest"},
 	} {
 		b.Run(name, func(b *testing.B) {
 			var slowest time.Duration

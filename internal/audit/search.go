@@ -140,6 +140,7 @@ type searchCursor struct {
 	// encodedText is a word of Text as it appears inside a JSON string. It is nil if Text also matches a label.
 	encodedText []byte
 	matches     []Event
+	buffer      []byte
 }
 
 func newSearchCursor(query Query) *searchCursor {
@@ -209,7 +210,7 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	switch {
 	case len(value) == 0:
 		event, err = readEvent(db, id)
-	case c.encodedText != nil && textmatch.IsASCII(value) && !bytes.Contains(bytes.ToLower(value), c.encodedText):
+	case c.encodedText != nil && textmatch.IsASCII(value) && !c.mayContainText(value):
 		return Event{}, false, nil // Most of the cost of a scan is the decoding that this avoids.
 	default:
 		err = json.Unmarshal(value, &event)
@@ -225,6 +226,20 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	}
 	err = readViewingEnd(db, &event)
 	return event, event.latestEnd() >= c.Period.Start && (event.IsUnfinished || !c.IsUnfinished), err
+}
+
+// mayContainText reports whether encodedText occurs in an ASCII value, in lower case and without hyphens.
+func (c *searchCursor) mayContainText(value []byte) bool {
+	c.buffer = c.buffer[:0]
+	for _, character := range value {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		if character != '-' {
+			c.buffer = append(c.buffer, character)
+		}
+	}
+	return bytes.Contains(c.buffer, c.encodedText)
 }
 
 // selectCamera replaces event.Cameras by the one that q selects. It returns false if q selects none of them.

@@ -31,7 +31,7 @@ var (
 
 // Forward calls attempt for one reachable index node after another until it returns nil, and otherwise returns an
 // error that wraps ErrNoIndexNode or that of ctx. This node comes first if it is one, then those of its failure
-// domain. The context of an attempt ends when the failure detector suspects its node.
+// domain; a slow or failing one comes last. The context of an attempt ends when the failure detector suspects its node.
 func (s *Service) Forward(ctx context.Context, attempt func(ctx context.Context, node mesh.NodeID) error) error {
 	failure := ErrNoIndexNode
 	for _, node := range s.rankIndexNodes() {
@@ -62,8 +62,11 @@ func (s *Service) rankIndexNodes() []mesh.NodeID {
 	for position, node := range current.members {
 		// The remainder spreads the callers over equally good nodes.
 		rank := (position + int(s.self)) % len(current.members)
+		health := s.config.Mesh.GetNodeState(node).Health
 		switch failedAt, _ := s.failedCalls.Load(node); {
 		case failedAt != nil && time.Since(failedAt.(time.Time)) < demotionPeriod:
+			rank += 4 * NodeCount
+		case health.Degraded || health.DiskStalled || health.Stopping:
 			rank += 3 * NodeCount
 		case current.getDomain(node) != current.getDomain(s.self):
 			rank += 2 * NodeCount

@@ -150,6 +150,8 @@ func (node *testNode) Self() mesh.Member    { return mesh.Member{Node: node.id} 
 func (node *testNode) Mux() *http.ServeMux  { return node.mux }
 func (node *testNode) OpenLink(mesh.NodeID) {}
 
+func (node *testNode) GetNodeState(mesh.NodeID) mesh.PeerState { return mesh.PeerState{} }
+
 func (node *testNode) IsReachable(id mesh.NodeID) bool {
 	n := node.network
 	n.mutex.Lock()

@@ -36,6 +36,7 @@ type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
 	IsReachable(node mesh.NodeID) bool
+	GetNodeState(node mesh.NodeID) mesh.PeerState
 	OpenLink(node mesh.NodeID)
 	Mux() *http.ServeMux
 	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
@@ -62,6 +63,7 @@ type Service struct {
 	// failedCalls maps the mesh.NodeID of an index node to the time.Time of the last call that it failed.
 	failedCalls sync.Map
 	stopWatches func()
+	handOver    Call[mesh.NodeID, bool]
 
 	mutex   sync.Mutex
 	streams []*Stream
@@ -72,6 +74,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, self: config.Mesh.Self().Node}
 	s.watchMembership()
 	s.metrics = newMetrics(config.Registerer, s)
+	s.handOver = NewCall(s, handOverMethod, handOverTimeout, s.mergeNode)
 	readinessMethod.Handle(config.Mesh.Mux(), s.reportReadiness)
 	return s
 }

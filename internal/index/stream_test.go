@@ -247,3 +247,16 @@ func TestIndexNodesConvergeUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestHandOverNeedsAnotherIndexNodeThatHasMergedTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, "abca")
+		require.True(t, n.getNode(4).service.ConfirmHandOver(t.Context(), 1))
+		putValues(n.getNode(1), 0, 200_000, 1) // Sending these takes four seconds.
+		require.False(t, n.getNode(4).service.ConfirmHandOver(t.Context(), 1))
+		advanceTime(10 * time.Second)
+		require.True(t, n.getNode(1).service.ConfirmHandOver(t.Context(), 1))
+		n.cutLinks(4, 1, 2, 3)
+		require.False(t, n.getNode(2).service.ConfirmHandOver(t.Context(), 4))
+	})
+}

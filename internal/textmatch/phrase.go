@@ -22,7 +22,7 @@ func SplitWords(text string) []string {
 
 // Phrase is a typed text whose words must occur next to each other. The zero value occurs in every text.
 type Phrase struct {
-	// LongestWord is a part of Fold(text) for each text in which the phrase occurs.
+	// LongestWord is a part of RemoveHyphens(Fold(text)) for each text in which the phrase occurs.
 	LongestWord    string
 	folded, joined string
 }
@@ -33,14 +33,19 @@ func NewPhrase(text string) Phrase {
 	phrase := Phrase{folded: Fold(text), joined: strings.Join(words, " ")}
 	for _, word := range words {
 		if len(word) > len(phrase.LongestWord) {
-			phrase.LongestWord = word
+			phrase.LongestWord = RemoveHyphens(word)
 		}
 	}
 	return phrase
 }
 
-// OccursIn reports whether text contains the phrase under Fold, with any separators between its words.
+// OccursIn reports whether text contains the phrase under Fold, with any separators between its words, and with or without its hyphens.
 func (p Phrase) OccursIn(text string) bool {
 	text = Fold(text)
-	return strings.Contains(text, p.folded) || strings.Contains(text, p.LongestWord) && strings.Contains(strings.Join(SplitWords(text), " "), p.joined)
+	joinedText := RemoveHyphens(text)
+	containsWords := func(text string) bool { return strings.Contains(strings.Join(SplitWords(text), " "), p.joined) }
+	return strings.Contains(text, p.folded) || strings.Contains(joinedText, p.LongestWord) && (containsWords(text) || containsWords(joinedText))
 }
+
+// RemoveHyphens joins the parts of the hyphenated words of a folded text.
+func RemoveHyphens(text string) string { return strings.ReplaceAll(text, "-", "") }
