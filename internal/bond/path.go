@@ -14,7 +14,7 @@ const (
 	// typicalHeaderSize is the plaintext of a data packet that is not frame bytes.
 	typicalHeaderSize     = codec.UplinkHeaderSize + 12
 	maxFragmentsPerPacket = 6
-	maxPacketsInFlight    = 4096
+	maxPacketsInFlight    = codec.MaxPacketsInFlight
 	initialDelay          = 150 * time.Millisecond
 )
 

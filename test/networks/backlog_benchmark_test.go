@@ -2,9 +2,6 @@ package networks_test
 
 import (
 	"crypto/rand"
-	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -59,13 +56,6 @@ func BenchmarkBacklog(b *testing.B) {
 			b.ReportMetric(time.Since(start).Seconds(), "drain-s")
 			b.ReportMetric(float64(modem.uplinkBytes.Load())/byteCount, "sent/backlog")
 			b.ReportMetric(0, "ns/op")
-			if os.Getenv("DBG") != "" {
-				b.Log(v.readFile("log"))
-				for _, n := range c.Nodes() {
-					out, _ := exec.Command("sh", "-c", "curl -sk -H 'Authorization: Bearer "+c.Administrator.APIToken+"' "+n.BaseURL+"/metrics | grep -i 'drop\\|refus' | grep -v '^#\\| 0$'").Output()
-					fmt.Println(n.Name, string(out))
-				}
-			}
 		})
 	}
 }

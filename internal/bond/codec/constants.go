@@ -16,6 +16,8 @@ const (
 	ProbeSize = UplinkHeaderSize + LinkOverhead
 	// ProbeInterval is the period of the probes that track a usable path's base delay and liveness.
 	ProbeInterval = 300 * time.Millisecond
+	// MaxPacketsInFlight limits the packets of a path after the highest acknowledged one.
+	MaxPacketsInFlight = 4096
 	// FrameOverhead is the memory charged for a frame beside its bytes.
 	FrameOverhead = 192
 )

@@ -18,8 +18,10 @@ const (
 	// maxLoggedGap is the longest run of missing packets that is reported one by one. The sender
 	// treats every packet before a block as lost.
 	maxLoggedGap = 128
-	// maxLoggedArrivals exceeds what arrives on one path between two acks.
-	maxLoggedArrivals = 2048
+	// maxRepeatedArrivals is about what ackRepeatCount acks can report.
+	maxRepeatedArrivals = 1024
+	// maxLoggedArrivals leaves room for a sender's whole window, which can arrive in one batch between two acks.
+	maxLoggedArrivals = maxRepeatedArrivals + codec.MaxPacketsInFlight + maxLoggedGap
 )
 
 // arrivalLog is the receiver's state for one path.
@@ -93,7 +95,7 @@ func (l *arrivalLog) appendBlock(buffer []byte, sizeLimit int, path wire.PathID,
 	}
 
 	// On a fast path every ack counts, since a log that overflows loses its unreported arrivals.
-	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval || l.arrivals.Len() > maxLoggedArrivals/2 {
+	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval || l.arrivals.Len() > maxRepeatedArrivals {
 		copy(l.reportedEnds[1:], l.reportedEnds[:])
 		l.countedAckTime = ackTime
 	}
