@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -60,7 +61,8 @@ func startNodes(t testing.TB, state *controltest.Store, infos []control.NodeInfo
 	for index := range infos {
 		infos[index].ID, infos[index].Name = control.NodeID(index+1), fmt.Sprint("node", index)
 	}
-	config.InventoryInterval, config.RetentionInterval = 50*time.Millisecond, 50*time.Millisecond
+	config.InventoryInterval = cmp.Or(config.InventoryInterval, 50*time.Millisecond)
+	config.RetentionInterval = cmp.Or(config.RetentionInterval, 50*time.Millisecond)
 	config.ExportKey, config.Logger = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), slog.New(slog.DiscardHandler)
 	if config.FindCamera == nil {
 		config.FindCamera = func(id media.CameraID) (Camera, bool) { return Camera{Group: []string{"even", "odd"}[id%2]}, true }
