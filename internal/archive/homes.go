@@ -12,13 +12,20 @@ import (
 // all manifests and so knows all homes, but it indexes only the objects of the homes of which its subcluster is the indexer. Homes
 // are in the log, so they outlast a move of the camera and a restore. Manifests of releases without subclusters have home 0.
 
-// findIndexer returns home itself while it has a node for recordings, and otherwise the lowest subcluster that has.
+// ListIndexers returns, in ascending order, the subclusters with a node for recordings that belongs to the cluster since its last restore.
+func (a *Archive) ListIndexers() []control.SubclusterID {
+	return control.ListSubclusters(control.FilterNodes(a.nodes.List(), func(node control.NodeInfo) bool {
+		return !node.VoterOnly && (!node.PredatesRestore || node.ID == a.config.Self)
+	}))
+}
+
+// findIndexer returns home itself if that is among ListIndexers, and otherwise the first of those.
 func (a *Archive) findIndexer(home control.SubclusterID) control.SubclusterID {
-	existing := control.ListSubclusters(control.FilterNodes(a.nodes.List(), func(node control.NodeInfo) bool { return !node.VoterOnly }))
-	if len(existing) == 0 || slices.Contains(existing, home) {
+	indexers := a.ListIndexers()
+	if len(indexers) == 0 || slices.Contains(indexers, home) {
 		return home
 	}
-	return existing[0]
+	return indexers[0]
 }
 
 func (a *Archive) getSubcluster() control.SubclusterID { return a.nodes.GetSubcluster(a.config.Self) }
@@ -27,10 +34,14 @@ func (a *Archive) isIndexerOf(home control.SubclusterID) bool {
 	return a.findIndexer(home) == a.getSubcluster()
 }
 
-// hasCurrentHomes reports whether the index includes exactly the homes of which this subcluster is now the indexer.
+// hasCurrentHomes reports whether the index includes exactly the homes of which this subcluster is now the indexer. A rebuild can take
+// hours, so an index is not discarded to add a home whose nodes may yet follow a restore.
 func (a *Archive) hasCurrentHomes(state *indexState) bool {
 	for home, isIncluded := range state.Homes {
-		if isIncluded != a.isIndexerOf(home) {
+		mayReturn := home != a.getSubcluster() && slices.ContainsFunc(a.nodes.List(), func(node control.NodeInfo) bool {
+			return node.Subcluster == home && !node.VoterOnly
+		})
+		if isIndexer := a.isIndexerOf(home); isIncluded && !isIndexer || !isIncluded && isIndexer && !mayReturn {
 			return false
 		}
 	}
@@ -100,7 +111,7 @@ func (a *Archive) FindIndexers(cameras ...media.CameraID) (indexers map[media.Ca
 			byHome[home] = a.findIndexer(home)
 		}
 		if indexers[camera] = byHome[home]; byHome[home] == a.getSubcluster() {
-			return nil, ErrNoIndex // The index is about to be rebuilt with that home.
+			return nil, ErrNoIndex // The index is about to be rebuilt with that home, or awaits its nodes.
 		}
 	}
 	return indexers, err

@@ -182,7 +182,7 @@ func (s *Service) addPlaceholderCameras(ctx context.Context) error {
 // listArchivedCameras returns the cameras that have an object, in all subclusters.
 func (s *Service) listArchivedCameras(ctx context.Context) (cameras []media.CameraID, _ error) {
 	request := archiveRequest[struct{}]{Revision: s.getArchiveRevision()}
-	responses, errs := s.endpoints.archive.cameras.subcluster.callAll(ctx, s.listSubclusters(), request)
+	responses, errs := s.endpoints.archive.cameras.subcluster.callAll(ctx, s.archive.ListIndexers(), request)
 	for _, response := range responses {
 		cameras = append(cameras, response.Response...)
 	}

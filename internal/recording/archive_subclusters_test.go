@@ -89,6 +89,9 @@ func TestLowestSubclusterIndexesTheObjectsOfOneThatIsGone(t *testing.T) {
 	t.Parallel()
 	c, _ := startDividedArchive(t)
 	c.stopNodes(2, 3)
+	for id := range control.NodeID(2) {
+		c.control.PutNode(control.NodeInfo{ID: 3 + id, Subcluster: 1, PredatesRestore: true}) // They may still follow, so no index is discarded.
+	}
 	c.waitUntil("the subcluster is down", func() bool { return c.nodes[0].isSubclusterDown(1) })
 	require.Equal(t, []State{StateUnavailable}, c.listStates(0, storetest.NewStream(1).Times(0, 90)))
 	c.commitOps(control.NodeSchema.DeleteOp("3"), control.NodeSchema.DeleteOp("4"))
@@ -108,6 +111,20 @@ func TestUndividedClusterRecoversTheArchiveOfADividedOne(t *testing.T) {
 	restored.waitUntil("the index is built", func() bool { return len(restored.listIndexedCameras(0)) == 3 })
 	restored.waitForArchive(isAllArchived)
 	restored.requireArchivedFootage(0)
+}
+
+func TestDrillReadsTheArchiveWhileTheOldNodesAreListed(t *testing.T) {
+	t.Parallel()
+	original, shared := startDividedArchive(t)
+	original.stopNodes(0, 1, 2, 3)
+	drill := startCluster(t, 2, Config{})
+	drill.control.PutNode(control.NodeInfo{ID: 3, Name: "old", Subcluster: 1, PredatesRestore: true})
+	drill.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
+	drill.enableArchive(shared, 0, 1)
+	drill.waitUntil("the index is built", func() bool { return len(drill.listIndexedCameras(0)) == 3 })
+	drill.waitForArchive(isAllArchived)
+	frames, _ := drill.collectReplay(0, storetest.NewStream(1).Times(0, 98))
+	require.Equal(t, storetest.NewStream(1).Frames(0, 98), frames)
 }
 
 func TestNewHostsOfOneSubclusterAreNoClone(t *testing.T) {
