@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/wait"
 )
 
 // ReplaceUnhealthyLeader starts an election if etcd's leader is unhealthy, the healthy voters are a majority, and this node is
@@ -39,8 +41,16 @@ func (c *Cluster) ReplaceUnhealthyLeader(ctx context.Context, isUnhealthy func(c
 		return nil
 	}
 	c.config.Logger.Info("starting an etcd election, because the leader is degraded or unreachable", "candidate", address)
-	_, err := campaignMethod.Call(ctx, c.store.endpoints.client, address, leader)
-	return err
+	if _, err := campaignMethod.Call(ctx, c.store.endpoints.client, address, leader); err != nil {
+		return err
+	}
+	// This member follows the old leader until the request for its vote arrives. A second election would then cancel the first.
+	for deadline := time.Now().Add(probeTimeout); running.LeaderID() == leader && time.Now().Before(deadline); {
+		if wait.Sleep(ctx, minRoundInterval) != nil {
+			break
+		}
+	}
+	return nil
 }
 
 // findCandidate returns the address of the newest log among the first quorumSize of healthy that answer. They all vote

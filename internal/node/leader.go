@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/wait"
@@ -13,21 +12,27 @@ import (
 func (n *node) runLeaderCheck(ctx context.Context) error {
 	changed := make(chan struct{}, 1)
 	n.mesh.OnLinkChange(func(mesh.PeerState) { wait.Notify(changed) })
+	// A process whose link is still completing its first round trip is not lost.
+	reachedProcesses := map[mesh.NodeID]mesh.ProcessID{}
 	for {
+		links := n.mesh.Links()
+		for _, link := range links {
+			if link.Reachable {
+				reachedProcesses[link.Member.Node] = link.Member.Process
+			}
+		}
+		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
+			link, isLinked := mesh.FindState(links, node)
+			wasReached := link.Member.Process != 0 && reachedProcesses[node] == link.Member.Process
+			return isLinked && (wasReached && !link.Reachable && !mesh.IsReachedByPeer(links, node) || link.Health.Degraded)
+		})
+		if err != nil {
+			n.logger.Warn("failed to start an etcd election", "error", err)
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-changed:
-		}
-		peers := n.mesh.Links()
-		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
-			return slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
-				isLost := peer.Member.Process != 0 && !peer.Reachable && !mesh.IsReachedByPeer(peers, node)
-				return peer.Member.Node == node && (isLost || peer.Health.Degraded)
-			})
-		})
-		if err != nil {
-			n.logger.Warn("failed to start an etcd election", "error", err)
 		}
 	}
 }

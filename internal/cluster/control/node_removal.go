@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -42,7 +43,7 @@ func (t *NodeTable) SetDraining(ctx context.Context, name string, draining bool)
 
 // SetDomainDraining is SetDraining for all nodes of a declared failure domain, in one commit.
 func (t *NodeTable) SetDomainDraining(ctx context.Context, domain string, draining bool) error {
-	isInDomain := func(node NodeInfo) bool { return node.GetDomain() == Domain{Name: domain} }
+	isInDomain := func(node NodeInfo) bool { return domain != "" && strings.EqualFold(node.FailureDomain, domain) }
 	return t.changeNodes(ctx, nodeSelection{fmt.Sprintf("failure domain %q", domain), isInDomain}, newDrainChange(draining))
 }
 

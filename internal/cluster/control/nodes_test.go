@@ -46,7 +46,7 @@ func TestDomainIsDrainedWholeUnlessTooFewNodesRemain(t *testing.T) {
 		nodes = append(nodes, control.NodeInfo{FailureDomain: domain})
 	}
 	table, _ := newNodeTable(t, nodes...)
-	require.NoError(t, table.SetDomainDraining(t.Context(), "a", true))
+	require.NoError(t, table.SetDomainDraining(t.Context(), "A", true))
 	require.ErrorIs(t, table.SetDomainDraining(t.Context(), "b", true), control.ErrTooFewNodes)
 	require.ErrorIs(t, table.SetDomainDraining(t.Context(), "", true), control.ErrUnknownNode)
 	require.EqualError(t, table.SetDomainDraining(t.Context(), "c", true), `failure domain "c": no such node`)
