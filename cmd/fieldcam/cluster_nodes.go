@@ -24,7 +24,7 @@ func newDrainCommand() *cobra.Command {
 	const summary = "Move a node's cameras, recordings and vote to the other nodes, and wait for that"
 	command := newClientCommand("drain NODE | --domain DOMAIN", summary, cobra.ExactArgs(1), func(in invocation) error {
 		name, setDraining := in.arguments[0], in.client.DrainFailureDomain
-		isDrained := func(node client.NodeStatus) bool { return node.FailureDomain == name }
+		isDrained := func(node client.NodeStatus) bool { return strings.EqualFold(node.FailureDomain, name) }
 		if !isDomain {
 			node, err := in.findNode()
 			if err != nil {
