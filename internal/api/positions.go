@@ -3,11 +3,13 @@ package api
 import (
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
@@ -17,25 +19,21 @@ import (
 const maxRadiusMeters = 1_000_000
 
 func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
-	features, hasExpired := []client.Feature{}, s.Recording.BuildExpiryCheck()
-	for _, registered := range s.Fleet.ListCameras() {
-		if !c.principal.CoversGroup(registered.Group) {
-			continue
+	features, now := []client.Feature{}, s.getClusterTime()
+	s.Directory.ForEachSummary(c.principal.Groups, func(camera *fleet.Camera, summary *directory.Summary) {
+		if summary.PositionTime == 0 {
+			return
 		}
-		if camera := s.Directory.DescribeLocally(registered); camera.Position != nil && !hasExpired(recording.Fix{Camera: camera.ID, Time: camera.PositionTime}) {
-			properties := client.FeatureProperties{
-				Camera: camera.ID,
-				Name:   camera.Name,
-				Group:  camera.Group,
-				State:  camera.State,
-				Time:   camera.PositionTime,
-			}
-			if camera.PositionLastKnown {
-				properties.LastKnown, properties.AgeSeconds = true, int64(s.getClusterTime().Sub(camera.PositionTime)/time.Second)
-			}
-			features = append(features, newFeature(*camera.Position, properties))
+		properties := client.FeatureProperties{Camera: camera.ID, Name: camera.Name, Group: camera.Group, State: summary.GetState(), Time: summary.PositionTime}
+		if directory.IsLastKnown(summary.IsConnected, summary.PositionTime, now) {
+			properties.LastKnown, properties.AgeSeconds = true, int64(now.Sub(summary.PositionTime)/time.Second)
 		}
-	}
+		features = append(features, newFeature(summary.Position, properties))
+	})
+	hasExpired := s.Recording.BuildExpiryCheck()
+	features = slices.DeleteFunc(features, func(feature client.Feature) bool {
+		return hasExpired(recording.Fix{Camera: feature.Properties.Camera, Time: feature.Properties.Time})
+	})
 	collection := newFeatureCollection(features, nil)
 	collection.Partial = s.Directory.IsPartial()
 	return collection, nil

@@ -23,7 +23,7 @@ const (
 	sweepSize = 500
 )
 
-// changeSet collects the cameras whose rows are outdated. It is safe for concurrent use.
+// changeSet collects the cameras that have changed in the control state. It is safe for concurrent use.
 type changeSet struct {
 	mutex sync.Mutex // A leaf lock.
 	// cameras is nil while the node has no rowSet.
@@ -107,6 +107,7 @@ func (d *Directory) maintainRows() {
 	defer d.mutex.Unlock()
 	d.table.updateHeardProcesses(now)
 	d.setConditions(d.buildConditions(isIndexNode, hasQuorum))
+	d.applyStatusChanges()
 	if !isIndexNode && time.Since(d.rowsUsedAt) > partialRowsLifetime {
 		d.rows = nil
 		d.changes.takeChanges(false)
@@ -141,8 +142,9 @@ func (d *Directory) setConditions(next *conditions) {
 		return
 	}
 	for camera, known := range d.rows.rows {
-		if known.owner != 0 && (isGeneral || slices.Contains(next.unheardNodes, known.owner) != slices.Contains(previous.unheardNodes, known.owner)) {
-			d.changes.addCamera(camera)
+		if owned := known.owned; owned != nil && owned.IsAssigned() &&
+			(isGeneral || slices.Contains(next.unheardNodes, owned.Owner.Node) != slices.Contains(previous.unheardNodes, owned.Owner.Node)) {
+			d.noteStatusChange(camera)
 		}
 	}
 }
@@ -153,13 +155,13 @@ func (d *Directory) refreshRows() {
 	if d.rows == nil {
 		d.rows = newRowSet()
 		for _, camera := range d.config.Fleet.ListCameras() {
-			d.rows.putRow(camera, d.summarizeCamera(camera.ID))
+			d.replaceRow(camera)
 		}
 		return
 	}
 	for id := range changed {
 		if camera := d.config.Fleet.GetCamera(id); camera != nil {
-			d.rows.putRow(camera, d.summarizeCamera(id))
+			d.replaceRow(camera)
 		} else {
 			d.rows.removeRow(id)
 		}
@@ -170,6 +172,31 @@ func (d *Directory) refreshRows() {
 	}
 }
 
+func (d *Directory) replaceRow(camera *fleet.Camera) {
+	owned, _ := d.config.LookupRecord(camera.ID)
+	d.rows.putRow(camera, d.summarizeCamera(camera.ID, owned)).owned = owned
+}
+
+// noteStatusChange is the table's onChange. The parts of one camera arrive together, and are summarized once.
+func (d *Directory) noteStatusChange(camera media.CameraID) {
+	if count := len(d.changedStatuses); count == 0 || d.changedStatuses[count-1] != camera {
+		d.changedStatuses = append(d.changedStatuses, camera)
+	}
+}
+
+// applyStatusChanges must follow each change of the table, under the same lock, while the parts are in the CPU's cache.
+func (d *Directory) applyStatusChanges() {
+	for _, camera := range d.changedStatuses {
+		if d.rows == nil {
+			break
+		}
+		if known := d.rows.rows[camera]; known != nil {
+			d.rows.setSummary(known, d.summarizeCamera(camera, known.owned))
+		}
+	}
+	d.changedStatuses = d.changedStatuses[:0]
+}
+
 // sweepRows finds what has no change feed: the footage of a camera with no status, and the suffix that the registry
 // gives a camera whose name another has taken in a restore.
 func (d *Directory) sweepRows() {
@@ -178,10 +205,9 @@ func (d *Directory) sweepRows() {
 		d.sweepOffset = 0
 	}
 	for _, camera := range cameras[d.sweepOffset:min(d.sweepOffset+sweepSize, len(cameras))] {
-		if known := d.rows.rows[camera.ID]; known == nil || known.camera != camera || d.table.entries[camera.ID] == nil {
-			if next := d.summarizeCamera(camera.ID); known == nil || known.camera != camera || next != known.summary {
-				d.rows.putRow(camera, next)
-			}
+		if known := d.rows.rows[camera.ID]; known == nil || known.camera != camera ||
+			known.LastContact == 0 && d.summarizeCamera(camera.ID, known.owned) != known.Summary {
+			d.replaceRow(camera)
 		}
 	}
 	d.sweepOffset += sweepSize
@@ -207,18 +233,18 @@ func (d *Directory) observeLocked(camera media.CameraID, owned *record.Record) (
 	return observed
 }
 
-func (d *Directory) summarizeCamera(camera media.CameraID) summary {
-	owned, _ := d.config.LookupRecord(camera)
+func (d *Directory) summarizeCamera(camera media.CameraID, owned *record.Record) Summary {
 	observed := d.observeLocked(camera, owned)
 	state, _ := d.classifyCamera(camera, &observed, owned, d.conditions.Load())
 	status, agent := &observed.Status, &observed.Status.Agent
-	result := summary{
-		state: uint8(findStateIndex(state)), backlogBytes: getBacklogBytes(status), isSpoolFull: agent.SpoolFull,
+	result := Summary{
+		state: uint8(findStateIndex(state)), BacklogBytes: getBacklogBytes(status), IsSpoolFull: agent.SpoolFull,
 		isDeferring: isDeferring(status), overBudget: status.Connected && len(listModemsOverBudget(status)) > 0,
-		spoolMinutes: math.Inf(1), position: status.Position, positionTime: status.PositionTime,
+		IsConnected: status.Connected, LastContact: status.LastContact,
+		spoolMinutes: math.Inf(1), Position: status.Position, PositionTime: status.PositionTime,
 	}
 	if owned != nil {
-		result.owner = owned.Owner.Node
+		result.NeedsApproval = len(owned.ProvisionalSpools)+len(owned.Withheld) > 0
 	}
 	if status.Connected && agent.RateLimitKbps > 0 && agent.CaptureKbps > 0 && (agent.SpoolFreeMiB > 0 || agent.SpoolFull) {
 		result.spoolMinutes = float64(agent.SpoolFreeMiB) * (8 << 20) / 1000 / float64(agent.CaptureKbps) / 60

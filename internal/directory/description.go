@@ -121,6 +121,11 @@ func listModemsOverBudget(status *Status) (names []string) {
 	return names
 }
 
+// IsLastKnown reports whether a camera's latest position is not its current one.
+func IsLastKnown(isConnected bool, positionTime, now media.Timestamp) bool {
+	return !isConnected || now.Sub(positionTime) > maxCurrentFixAge
+}
+
 // DescribeCamera joins this node's registry, ownership record and upload policy with observed.
 func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) client.Camera {
 	status, shared := &observed.Status, d.conditions.Load()
@@ -131,7 +136,7 @@ func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) 
 	}
 	if status.PositionTime != 0 {
 		description.Position, description.PositionTime = new(status.Position), status.PositionTime
-		description.PositionLastKnown = !status.Connected || d.getClusterTime().Sub(status.PositionTime) > maxCurrentFixAge
+		description.PositionLastKnown = IsLastKnown(status.Connected, status.PositionTime, d.getClusterTime())
 	}
 	if details := status.Agent.Details; details != nil {
 		description.AgentVersion, description.AudioError = details.Version, details.AudioError

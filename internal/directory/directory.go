@@ -88,8 +88,9 @@ type Directory struct {
 	publisher   publisher
 	sweepOffset int
 
-	mutex sync.RWMutex // Taken after the lock of parts, and before that of changes.
-	table *table
+	mutex           sync.RWMutex // Taken after the lock of parts, and before that of changes.
+	table           *table
+	changedStatuses []media.CameraID
 	// rows is nil on a node that is no index node, unless it has recently answered from its own table.
 	rows       *rowSet
 	rowsUsedAt time.Time
@@ -99,7 +100,7 @@ type Directory struct {
 func New(config Config) *Directory {
 	d := &Directory{config: config}
 	d.publisher = publisher{process: config.Mesh.Self().Process, published: map[media.CameraID]*publishedStatus{}}
-	d.table = newTable(d.changes.addCamera)
+	d.table = newTable(d.noteStatusChange)
 	d.conditions.Store(&conditions{hasQuorum: true})
 	d.subscription.initialize()
 	d.metrics = newMetrics(config.Registerer, d)
@@ -163,6 +164,7 @@ func (d *Directory) storeParts(entries []partEntry) {
 			d.isUnsaved.Store(true)
 		}
 	}
+	d.applyStatusChanges()
 }
 
 func (d *Directory) dropParts(keys []partKey) {
@@ -171,6 +173,7 @@ func (d *Directory) dropParts(keys []partKey) {
 	for _, key := range keys {
 		d.table.setPart(key, nil)
 	}
+	d.applyStatusChanges()
 	d.isUnsaved.Store(true)
 }
 
@@ -204,6 +207,19 @@ func (d *Directory) Observe(ctx context.Context, camera media.CameraID) Observat
 func (d *Directory) Status(ctx context.Context, camera media.CameraID) (Status, bool) {
 	observed := d.Observe(ctx, camera)
 	return observed.Status, observed.Exists
+}
+
+// ForEachSummary calls visit for each camera of groups in this node's own table, in the order of their names. visit must not
+// call d, or keep the summary.
+func (d *Directory) ForEachSummary(groups []string, visit func(*fleet.Camera, *Summary)) {
+	d.readRows(true, func(rows *rowSet) {
+		filter := rows.buildGroupFilter(groups)
+		for _, known := range rows.sorted {
+			if filter.allows(known.group) {
+				visit(known.camera, &known.Summary)
+			}
+		}
+	})
 }
 
 // ForEachPosition calls visit with the latest position of each camera in this node's own table. visit must not call d.

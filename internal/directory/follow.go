@@ -127,8 +127,8 @@ func (d *Directory) followArea(rows *rowSet, request areaRequest, visit func(*ro
 //	0        4                16                 24      25
 //	| camera | media.Position | time of the fix  | state |
 func appendUnit(buffer []byte, unit *row) []byte {
-	buffer = unit.position.Append(binary.BigEndian.AppendUint32(buffer, uint32(unit.camera.ID)))
-	return append(binary.BigEndian.AppendUint64(buffer, uint64(unit.positionTime)), unit.state)
+	buffer = unit.Position.Append(binary.BigEndian.AppendUint32(buffer, uint32(unit.camera.ID)))
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(unit.PositionTime)), unit.state)
 }
 
 // parseUnits yields the units of data, which have no name, and stops after an error.

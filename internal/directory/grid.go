@@ -88,7 +88,7 @@ func (s *rowSet) listUnits(area client.Area, filter groupFilter) iter.Seq[*row] 
 	return func(yield func(*row) bool) {
 		for _, units := range s.listCandidates(area, filter) {
 			for _, unit := range units {
-				if area.Contains(unit.position) && filter.allows(unit.group) && !yield(unit) {
+				if area.Contains(unit.Position) && filter.allows(unit.group) && !yield(unit) {
 					return
 				}
 			}
@@ -106,7 +106,7 @@ func (s *rowSet) buildCells(area client.Area, filter groupFilter) []client.UnitC
 	const stride = maxCellsAcross + 2
 	cells, first := make([]client.UnitCell, stride*stride), findCellOfSize(media.Position{Latitude: area.South, Longitude: area.West}, degrees)
 	for unit := range s.listUnits(area, filter) {
-		position := unit.position
+		position := unit.Position
 		if position.Longitude < area.West {
 			position.Longitude += 360
 		}
@@ -133,7 +133,7 @@ func (s *rowSet) buildCells(area client.Area, filter groupFilter) []client.UnitC
 func (s *rowSet) findExtent(filter groupFilter) *client.Area {
 	var latitudes, longitudes []float64
 	for unit := range s.listUnits(client.Area{West: -180, South: -90, East: 180, North: 90}, filter) {
-		latitudes, longitudes = append(latitudes, unit.position.Latitude), append(longitudes, unit.position.Longitude)
+		latitudes, longitudes = append(latitudes, unit.Position.Latitude), append(longitudes, unit.Position.Longitude)
 	}
 	if len(latitudes) == 0 {
 		return nil

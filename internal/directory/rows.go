@@ -7,33 +7,42 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 )
 
 // version numbers the changes of one rowSet.
 type version uint64
 
-// summary is what searches, totals and maps need of one camera.
-type summary struct {
+// Summary is what searches, totals and maps need of one camera.
+type Summary struct {
 	// state is an index of CameraStates.
-	state                                uint8
-	isSpoolFull, isDeferring, overBudget bool
-	owner                                mesh.NodeID
-	backlogBytes                         int64
+	state uint8
+	// IsConnected is the owner's word, which a state such as revoked overrules.
+	IsConnected, IsSpoolFull bool
+	// NeedsApproval means that the camera has a provisional device or withheld footage.
+	NeedsApproval           bool
+	isDeferring, overBudget bool
+	BacklogBytes            int64
+	LastContact             media.Timestamp
 	// spoolMinutes is the time in which the spool of a rate-limited camera would fill with no upload, or +Inf.
 	spoolMinutes float64
-	// position is valid if positionTime is not zero.
-	position     media.Position
-	positionTime media.Timestamp
+	// Position is valid if PositionTime is not zero.
+	Position     media.Position
+	PositionTime media.Timestamp
 }
+
+// GetState returns the camera's state.
+func (s *Summary) GetState() client.CameraState { return CameraStates[s.state] }
 
 // row is one registered camera in a rowSet.
 type row struct {
-	summary
+	Summary
 	camera *fleet.Camera
 	group  *group
+	// owned is the ownership record, or nil. It saves each change of the status a lookup.
+	owned *record.Record
 	// searchKey is the camera's name under normalizeText.
 	searchKey string
 	// version is that of the last change of the camera's description, and unitVersion that of its client.Unit.
@@ -60,15 +69,15 @@ type Totals struct {
 }
 
 // addSummary adds a camera if sign is 1, and subtracts it if sign is -1.
-func (t *Totals) addSummary(camera *summary, sign int) {
+func (t *Totals) addSummary(camera *Summary, sign int) {
 	t.CountByState[camera.state] += sign
-	t.BacklogBytes += int64(sign) * camera.backlogBytes
-	if camera.isSpoolFull {
+	t.BacklogBytes += int64(sign) * camera.BacklogBytes
+	if camera.IsSpoolFull {
 		t.FullSpoolCount += sign
 	}
 	if camera.isDeferring {
 		t.DeferringCount += sign
-		t.DeferredBytes += int64(sign) * camera.backlogBytes
+		t.DeferredBytes += int64(sign) * camera.BacklogBytes
 	}
 }
 
@@ -105,8 +114,7 @@ func newRowSet() *rowSet {
 }
 
 // putRow adds or replaces the row of camera.
-func (s *rowSet) putRow(camera *fleet.Camera, next summary) {
-	s.version++
+func (s *rowSet) putRow(camera *fleet.Camera, next Summary) *row {
 	known := s.rows[camera.ID]
 	if known != nil && known.camera != camera {
 		s.removeRow(camera.ID)
@@ -115,16 +123,22 @@ func (s *rowSet) putRow(camera *fleet.Camera, next summary) {
 	if known == nil {
 		known = s.addRow(camera)
 	}
-	known.group.totals.addSummary(&known.summary, -1)
+	s.setSummary(known, next)
+	return known
+}
+
+func (s *rowSet) setSummary(known *row, next Summary) {
+	s.version++
+	known.group.totals.addSummary(&known.Summary, -1)
 	known.group.totals.addSummary(&next, 1)
-	if next.positionTime != known.positionTime || next.state != known.state {
+	if next.PositionTime != known.PositionTime || next.state != known.state {
 		known.unitVersion = s.version
 	}
-	isMoved := (known.positionTime == 0) != (next.positionTime == 0) || findCell(known.position) != findCell(next.position)
+	isMoved := (known.PositionTime == 0) != (next.PositionTime == 0) || findCell(known.Position) != findCell(next.Position)
 	if isMoved {
 		s.removeUnit(known)
 	}
-	if known.summary, known.version = next, s.version; isMoved {
+	if known.Summary, known.version = next, s.version; isMoved {
 		s.addUnit(known)
 	}
 	setMembership(s.limited, known, !math.IsInf(next.spoolMinutes, 1))
@@ -140,12 +154,13 @@ func setMembership(set map[*row]struct{}, member *row, isMember bool) {
 }
 
 func (s *rowSet) addRow(camera *fleet.Camera) *row {
+	s.version++
 	if s.groups[camera.Group] == nil {
 		s.groups[camera.Group] = &group{name: camera.Group, searchKey: normalizeText(camera.Group)}
 	}
 	added := &row{camera: camera, group: s.groups[camera.Group], searchKey: normalizeText(camera.Name), unitVersion: s.version}
 	added.group.cameraCount++
-	added.group.totals.addSummary(&added.summary, 1)
+	added.group.totals.addSummary(&added.Summary, 1)
 	s.rows[camera.ID], s.isUnsorted = added, true
 	return added
 }
@@ -156,7 +171,7 @@ func (s *rowSet) removeRow(camera media.CameraID) {
 		return
 	}
 	s.removeUnit(removed)
-	removed.group.totals.addSummary(&removed.summary, -1)
+	removed.group.totals.addSummary(&removed.Summary, -1)
 	if removed.group.cameraCount--; removed.group.cameraCount == 0 {
 		delete(s.groups, removed.group.name)
 	}
@@ -167,18 +182,18 @@ func (s *rowSet) removeRow(camera media.CameraID) {
 }
 
 func (s *rowSet) addUnit(unit *row) {
-	if unit.positionTime != 0 {
-		cell := findCell(unit.position)
+	if unit.PositionTime != 0 {
+		cell := findCell(unit.Position)
 		unit.gridSlot, unit.groupSlot = len(s.grid[cell]), len(unit.group.units)
 		s.grid[cell], unit.group.units = append(s.grid[cell], unit), append(unit.group.units, unit)
 	}
 }
 
 func (s *rowSet) removeUnit(unit *row) {
-	if unit.positionTime == 0 {
+	if unit.PositionTime == 0 {
 		return
 	}
-	cell := findCell(unit.position)
+	cell := findCell(unit.Position)
 	if s.grid[cell] = removeSlot(s.grid[cell], unit, func(other *row) *int { return &other.gridSlot }); len(s.grid[cell]) == 0 {
 		delete(s.grid, cell)
 	}
@@ -230,5 +245,3 @@ func (s *rowSet) sumTotals(filter groupFilter) (totals Totals) {
 	}
 	return totals
 }
-
-func (r *row) getState() client.CameraState { return CameraStates[r.state] }

@@ -52,9 +52,9 @@ func TestIndexesAgreeWithAScanAfterAnyChanges(t *testing.T) {
 		if cameras[id] == nil || random.IntN(10) == 0 {
 			cameras[id] = &fleet.Camera{ID: id, Group: fmt.Sprint(random.IntN(5))}
 		}
-		next := summary{state: uint8(random.IntN(len(CameraStates))), backlogBytes: random.Int64N(3) * random.Int64N(1e9), isSpoolFull: random.IntN(2) == 0}
+		next := Summary{state: uint8(random.IntN(len(CameraStates))), BacklogBytes: random.Int64N(3) * random.Int64N(1e9), IsSpoolFull: random.IntN(2) == 0}
 		if random.IntN(5) > 0 {
-			next.position, next.positionTime = drawPosition(), media.Timestamp(step+1)
+			next.Position, next.PositionTime = drawPosition(), media.Timestamp(step+1)
 		}
 		if rows.putRow(cameras[id], next); random.IntN(10) == 0 {
 			rows.removeRow(id)
@@ -76,13 +76,13 @@ func compareWithScan(t *testing.T, rows *rowSet, area client.Area, groups []stri
 		return !slices.Contains(groups, "*") && !slices.Contains(groups, other.camera.Group)
 	})
 	for _, other := range allowed {
-		totals.addSummary(&other.summary, 1)
+		totals.addSummary(&other.Summary, 1)
 	}
 	filter := rows.buildGroupFilter(groups)
 	require.Equal(t, totals, rows.sumTotals(filter))
 
-	units := slices.DeleteFunc(slices.Clone(allowed), func(other *row) bool { return other.positionTime == 0 })
-	inside := slices.DeleteFunc(slices.Clone(units), func(other *row) bool { return !area.Contains(other.position) })
+	units := slices.DeleteFunc(slices.Clone(allowed), func(other *row) bool { return other.PositionTime == 0 })
+	inside := slices.DeleteFunc(slices.Clone(units), func(other *row) bool { return !area.Contains(other.Position) })
 	require.ElementsMatch(t, listIDs(inside), listIDs(slices.Collect(rows.listUnits(area, filter))))
 	unitCount := 0
 	for _, cell := range rows.buildCells(area, filter) {
@@ -92,14 +92,14 @@ func compareWithScan(t *testing.T, rows *rowSet, area client.Area, groups []stri
 
 	if center := rows.rows[origin]; slices.Contains(units, center) {
 		slices.SortStableFunc(units, func(a, b *row) int {
-			return cmp.Compare(center.position.DistanceTo(a.position), center.position.DistanceTo(b.position))
+			return cmp.Compare(center.Position.DistanceTo(a.Position), center.Position.DistanceTo(b.Position))
 		})
 		page := rows.searchRows(client.CameraSearch{Near: origin, Offset: 2, Limit: 5}, filter)
 		require.Equal(t, listIDs(units[min(2, len(units)):min(7, len(units))]), page.IDs)
 	}
 
-	allowed = slices.DeleteFunc(allowed, func(other *row) bool { return other.backlogBytes == 0 })
-	slices.SortStableFunc(allowed, func(a, b *row) int { return cmp.Compare(b.backlogBytes, a.backlogBytes) })
+	allowed = slices.DeleteFunc(allowed, func(other *row) bool { return other.BacklogBytes == 0 })
+	slices.SortStableFunc(allowed, func(a, b *row) int { return cmp.Compare(b.BacklogBytes, a.BacklogBytes) })
 	require.Equal(t, listIDs(allowed[:min(10, len(allowed))]), listIDs(rows.listLargestBacklogs(filter, 10)))
 }
 
@@ -107,7 +107,7 @@ func TestExtentLeavesOutAWrongFix(t *testing.T) {
 	rows := newRowSet()
 	assert.Nil(t, rows.findExtent(nil))
 	for id := range media.CameraID(100) {
-		rows.putRow(&fleet.Camera{ID: id}, summary{position: []media.Position{{}, depot}[min(id, 1)], positionTime: 1})
+		rows.putRow(&fleet.Camera{ID: id}, Summary{Position: []media.Position{{}, depot}[min(id, 1)], PositionTime: 1})
 	}
 	assert.Equal(t, &client.Area{West: depot.Longitude, South: depot.Latitude, East: depot.Longitude, North: depot.Latitude}, rows.findExtent(nil))
 }

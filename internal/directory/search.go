@@ -41,10 +41,10 @@ func hasWholeNumbers(name string, numbers []string) bool {
 func (s *rowSet) searchRows(search client.CameraSearch, filter groupFilter) client.CameraPage {
 	matches := s.listMatches(search, filter)
 	end := min(search.Offset+search.Limit, len(matches))
-	if origin := s.rows[search.Near]; origin != nil && origin.positionTime != 0 && filter.allows(origin.group) {
-		matches = slices.DeleteFunc(slices.Clone(matches), func(match *row) bool { return match.positionTime == 0 })
+	if origin := s.rows[search.Near]; origin != nil && origin.PositionTime != 0 && filter.allows(origin.group) {
+		matches = slices.DeleteFunc(slices.Clone(matches), func(match *row) bool { return match.PositionTime == 0 })
 		end = min(end, len(matches))
-		moveNearestFirst(matches, origin.position, end)
+		moveNearestFirst(matches, origin.Position, end)
 	} else if numbers := listNumbers(search.Words); len(numbers) > 0 {
 		matches = moveWholeNumbersFirst(matches, numbers, end)
 	}
@@ -74,7 +74,7 @@ func (s *rowSet) listMatches(search client.CameraSearch, filter groupFilter) (ma
 	state, onlyGroup := findStateIndex(search.State), s.groups[search.Group]
 	for _, candidate := range s.sorted {
 		if search.Group != "" && candidate.group != onlyGroup || search.State != "" && int(candidate.state) != state ||
-			candidate.backlogBytes < search.MinBacklogBytes || !filter.allows(candidate.group) {
+			candidate.BacklogBytes < search.MinBacklogBytes || !filter.allows(candidate.group) {
 			continue
 		}
 		if !slices.ContainsFunc(words, candidate.lacksWord) {
@@ -117,10 +117,10 @@ func moveNearestFirst(rows []*row, origin media.Position, count int) {
 	}
 	for _, other := range rows {
 		// The difference in latitude is a lower bound that needs no trigonometry.
-		if math.Abs(other.position.Latitude-origin.Latitude)*media.MetersPerDegree > limit {
+		if math.Abs(other.Position.Latitude-origin.Latitude)*media.MetersPerDegree > limit {
 			continue
 		}
-		if meters := origin.DistanceTo(other.position); meters < limit {
+		if meters := origin.DistanceTo(other.Position); meters < limit {
 			if nearest = append(nearest, candidate{other, meters}); len(nearest) > 2*count {
 				keepNearest()
 			}
@@ -136,11 +136,11 @@ func moveNearestFirst(rows []*row, origin media.Position, count int) {
 func (s *rowSet) listLargestBacklogs(filter groupFilter, count int) []*row {
 	largest := make([]*row, 0, count+1)
 	for _, candidate := range s.sorted {
-		if candidate.backlogBytes == 0 || len(largest) == count && candidate.backlogBytes <= largest[count-1].backlogBytes || !filter.allows(candidate.group) {
+		if candidate.BacklogBytes == 0 || len(largest) == count && candidate.BacklogBytes <= largest[count-1].BacklogBytes || !filter.allows(candidate.group) {
 			continue
 		}
-		position, _ := slices.BinarySearchFunc(largest, candidate.backlogBytes-1,
-			func(other *row, size int64) int { return cmp.Compare(size, other.backlogBytes) })
+		position, _ := slices.BinarySearchFunc(largest, candidate.BacklogBytes-1,
+			func(other *row, size int64) int { return cmp.Compare(size, other.BacklogBytes) })
 		largest = slices.Insert(largest, position, candidate)[:min(len(largest)+1, count)]
 	}
 	return largest
