@@ -17,7 +17,7 @@ import (
 // BenchmarkInterfaces times each route over HTTPS and each command as a process, by the number of
 // registered cameras. One camera streams.
 func BenchmarkInterfaces(b *testing.B) {
-	for _, cameraCount := range []int{10, 4000, 40_000} {
+	for _, cameraCount := range []int{10, 4000, 100_000} {
 		b.Run(fmt.Sprint(cameraCount), func(b *testing.B) { benchmarkInterfaces(b, cameraCount) })
 	}
 }
@@ -35,7 +35,7 @@ func benchmarkInterfaces(b *testing.B, cameraCount int) {
 	benchmarkCalls(b, f, w, f.waitForFootage(b, 1),
 		"GET /metrics", "GET /api/v1/alarms", "GET /api/v1/status", "GET /api/v1/groups", "GET /api/v1/positions", "GET /api/v1/users",
 		"GET /api/v1/cameras", "GET /api/v1/cameras?sort=name", "GET /api/v1/cameras?limit=50",
-		"GET /api/v1/cameras?limit=50&sort=last_contact",
+		"GET /api/v1/cameras?limit=50&sort=last_contact", "GET /api/v1/cameras?limit=50&state=live",
 		"GET /api/v1/cameras?limit=50&search=unit-7", "GET /api/v1/cameras?name=214", "GET /api/v1/cameras/1",
 		"GET /api/v1/cameras/1/timeline?PERIOD", "GET /api/v1/cameras/1/replay?PERIOD", "GET /api/v1/export?camera=1&PERIOD",
 		"GET /api/v1/positions/search?bbox=0,0,1,1&PERIOD", "GET /api/v1/audit", "GET /api/v1/audit?text=absent", "GET /api/v1/audit.csv",

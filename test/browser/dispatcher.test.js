@@ -132,9 +132,9 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
   // The default start precedes the recording only in the cluster's first 90 s.
   if (defaultStart > startTime - 10_000) await startInput.fill(new Date(startTime - 10_000).toISOString());
   await page.getByLabel("Case number").fill("26-0042");
-  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByRole("button", { name: /^Download/ }).click();
   await page.getByText("Unit 214 is missing video").waitFor();
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: /^Download/ }).click()]);
   const archive = join(cluster.directory, download.suggestedFilename());
   await download.saveAs(archive);
   const { public_key: publicKey } = await cluster.requestJSON("GET", "/export-key");
@@ -174,7 +174,7 @@ test("the incident log finds an alert, replays, holds and exports it, and a reci
   await page.getByLabel("Include sound").uncheck();
   await page.getByText("How a recipient verifies it").click();
   const fingerprint = await page.locator("details code:not(:empty)").textContent();
-  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByRole("button", { name: /^Download/ }).click();
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download anyway" }).click()]);
   await download.saveAs(join(cluster.directory, "incident.zip"));
 
