@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
 )
 
 const (
@@ -139,6 +141,40 @@ func BenchmarkNodeFaultOverTLS(b *testing.B) {
 				index = c.findEdgeIndex(f.modems[0])
 			}
 			f.measureVideo(b, 10*time.Second, func() { require.NoError(b, c.injectFault(fault, index)) })
+		})
+	}
+}
+
+// BenchmarkIdleCamera measures an on-demand camera with three modems, of which the last passes only lookups.
+func BenchmarkIdleCamera(b *testing.B) {
+	for _, transport := range []string{"udp", "tls"} {
+		b.Run(transport, func(b *testing.B) {
+			c := startCluster(b, benchmarkKbps, nil)
+			v := c.addVehicle(b)
+			modems := []*link{v.addModem(cellularLink), v.addModem(cellularLink), v.addModem(cellularLink)}
+			for index, modem := range modems {
+				modem.setFilter(func(p packet) bool { return p.serverPort != dnsPort && (index == 2 || transport == "tls" && p.isUDP) })
+			}
+			serveDNS(b, serverIPv4, resolveNodesTo(serverIPv4))
+			v.setNameServers(serverIPv4)
+			require.NoError(b, c.Client().SetCameraUpload(b.Context(), v.camera, client.UploadSettings{Policy: client.UploadOnDemand}))
+			v.startAgent()
+			v.waitForTransport(0, transport)
+			time.Sleep(40 * time.Second)
+			for _, modem := range modems {
+				modem.uplinkBytes.Store(0)
+				modem.downlinkBytes.Store(0)
+			}
+			const duration = 2 * time.Minute
+			time.Sleep(duration)
+			for index, modem := range modems {
+				b.ReportMetric(float64(8*(modem.uplinkBytes.Load()+modem.downlinkBytes.Load()))/duration.Seconds(), fmt.Sprintf("modem%d-bit/s", index))
+			}
+			start := time.Now()
+			v.startViewer(c.Client())
+			waitUntil(b, "a frame arrives", func() bool { return len(v.listArrivals(start)) > 0 })
+			b.ReportMetric(float64(time.Since(start).Milliseconds()), "wake-ms")
+			b.ReportMetric(0, "ns/op")
 		})
 	}
 }

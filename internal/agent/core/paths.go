@@ -158,7 +158,9 @@ func (c *Core) openPort(now media.Instant, path int, address string, selected *r
 func (c *Core) routeToAddress(now media.Instant, path int, address string, payload []byte) Datagram {
 	p := &c.paths[path]
 	p.ports.CloseExpired(now)
-	port, isOpen := p.ports.FindPort(func(open *sourcePort) bool { return open.address == address && open.index != queryPort })
+	port, isOpen := p.ports.FindPort(func(open *sourcePort) bool {
+		return open.address == address && (open.route == nil || p.anchor.route == nil || open.route.Class == p.anchor.route.Class)
+	})
 	if !isOpen {
 		port = c.openPort(now, path, address, nil)
 	}

@@ -63,27 +63,31 @@ func (c *Core) SendDatagrams(now media.Instant, buffer []byte) {
 		}
 	}
 	for path := range c.paths {
-		c.observeSilence(now, path)
+		c.observePath(now, path)
 	}
 }
 
-// observeSilence reports whether the path has a route search, and tells that whether the path is silent.
-func (c *Core) observeSilence(now media.Instant, path int) (hasSearch bool) {
+// observePath passes the state of a path to its route search, and reports whether it has one.
+func (c *Core) observePath(now media.Instant, path int) (hasSearch bool) {
 	p := &c.paths[path]
 	if p.routing == nil || !p.isUp {
 		return false
 	}
-	_, isUsable := c.sender.GetDataPort(wire.PathID(path))
+	port, isUsable := c.sender.GetDataPort(wire.PathID(path))
+	if open := p.ports.GetPort(port); open != nil && isUsable && c.session != nil {
+		c.confirmPort(now, path, *open)
+	}
 	if h := &c.handshake; c.session == nil {
 		// A Reset for an unknown key is not authenticated: the address may have been given to another cluster.
 		isUsable = h.hellos == nil && !errors.Is(h.refusal, RefusalError{})
 	}
+	p.routing.search.IsIdle = c.sender.IsIdle() && now < c.onlineUntil
 	p.routing.search.SetSilent(now, !isUsable)
 	return true
 }
 
 func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
-	if !c.observeSilence(now, path) {
+	if !c.observePath(now, path) {
 		return
 	}
 	p, id := &c.paths[path], wire.PathID(path)

@@ -80,14 +80,6 @@ func (f *fixture) isRouteWorking() bool {
 	return f.isPathActive() && f.core.GetRoute(0) != nil && f.bind.passes(f.core.GetRoute(0))
 }
 
-// requireWithin fails if isExpected is still false after timeout.
-func (f *fixture) requireWithin(timeout time.Duration, isExpected func() bool, description ...any) {
-	f.t.Helper()
-	for deadline := f.now.Add(timeout); !isExpected(); f.advanceTime(stepInterval) {
-		require.Less(f.t, f.now, deadline, description...)
-	}
-}
-
 func TestSilentPathFindsWhicheverRouteWorks(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -100,7 +92,7 @@ func TestSilentPathFindsWhicheverRouteWorks(t *testing.T) {
 				if bind.passes = func(via *route.Route) bool { return *via == working }; working.Class.IsTLS() {
 					timeout = 3 * time.Second
 				}
-				f.requireWithin(timeout, f.isRouteWorking, "%+v", working)
+				f.advanceUntil(timeout, f.isRouteWorking)
 				f.advanceTime(2 * time.Second)
 			}
 			assert.LessOrEqual(t, bind.maxOpenCount, bond.MaxOpenPorts)
@@ -113,14 +105,14 @@ func TestSilentPathFindsWhicheverRouteWorks(t *testing.T) {
 func TestFallbackGivesWayWithoutDelayingAFrame(t *testing.T) {
 	f := newFixture(t)
 	bind := f.startRoutedRun(passTLS)
-	f.requireWithin(3*time.Second, f.isRouteWorking)
+	f.advanceUntil(3*time.Second, f.isRouteWorking)
 	f.advanceTime(time.Minute)
 	assert.Equal(t, wire.TransportTLS, f.core.Status(f.now).Modems[0].Transport)
 	assert.Len(t, bind.usableAt, 2, "one connection and the port for queries")
 
 	firstIndex := len(f.frames)
 	bind.passes = passAll
-	f.requireWithin(7*time.Second, func() bool { return f.core.GetRoute(0).Class == route.ClassUDP })
+	f.advanceUntil(7*time.Second, func() bool { return f.core.GetRoute(0).Class == route.ClassUDP })
 	f.advanceTime(2 * time.Second)
 	_, hasConnection := f.core.paths[0].ports.FindPort(func(open *sourcePort) bool { return open.route.GetTransport() == wire.TransportTLS })
 	assert.False(t, hasConnection)
@@ -165,7 +157,7 @@ func TestOutageOfTheLinkEndsOnUDP(t *testing.T) {
 			f.isOffline = true
 			f.advanceTime(duration)
 			f.isOffline = false
-			f.requireWithin(200*time.Millisecond, f.isRouteWorking)
+			f.advanceUntil(200*time.Millisecond, f.isRouteWorking)
 			for range 100 {
 				f.advanceTime(20 * time.Millisecond)
 				require.Equal(t, route.ClassUDP, f.core.GetRoute(0).Class)
@@ -183,7 +175,7 @@ func TestClusterWithoutQuorumGetsNoConnections(t *testing.T) {
 	require.Empty(t, f.sessions)
 	assert.Zero(t, bind.connectionCount)
 	f.owner.LacksQuorum = false
-	f.requireWithin(time.Second, f.isRouteWorking)
+	f.advanceUntil(time.Second, f.isRouteWorking)
 }
 
 func TestSilentPathProbesTheNoticesAddressesInTheirOrder(t *testing.T) {
@@ -207,4 +199,20 @@ func TestSilentPathProbesTheNoticesAddressesInTheirOrder(t *testing.T) {
 			assert.Equal(t, f.owner.Addresses, probed)
 		})
 	}
+}
+
+func TestIdleCameraSearchesRarelyUntilAViewerComes(t *testing.T) {
+	f := newOnDemandFixture(t)
+	bind := f.startRoutedRun(passTLS)
+	f.advanceTime(10 * time.Second)
+	require.True(t, f.getUpload().IsIdle)
+	queryCount, connectionCount := bind.queryCount, bind.connectionCount
+	f.advanceTime(5 * time.Minute)
+	assert.LessOrEqual(t, bind.queryCount-queryCount, 15)
+	assert.Equal(t, connectionCount, bind.connectionCount)
+
+	bind.passes = passAll
+	f.setDemand(media.DemandWatched)
+	f.advanceUntil(500*time.Millisecond, f.isLive)
+	f.advanceUntil(4*time.Second, func() bool { return f.core.GetRoute(0).GetTransport() == wire.TransportUDP })
 }

@@ -13,6 +13,8 @@ const (
 	minRoundInterval          = 500 * time.Millisecond
 	maxRoundInterval          = 4 * time.Second
 	intermittentRoundInterval = 2 * time.Second
+	// idleRoundInterval replaces maxRoundInterval and upgradeInterval for a camera that saves every byte.
+	idleRoundInterval = time.Minute
 	// A round has at most this many queries over UDP, and this many connections of each TLS class.
 	maxUDPQueries = 32
 	maxTLSQueries = 3
@@ -52,6 +54,8 @@ type Search struct {
 	// confirmedClass is the class of the latest route that carried authenticated traffic.
 	confirmedClass Class
 
+	// IsIdle says that the camera is in contact over some path and has nothing to send.
+	IsIdle   bool
 	isSilent bool
 	// changedAt is when isSilent last changed.
 	changedAt media.Instant
@@ -129,15 +133,20 @@ func (s *Search) EndSearch(now media.Instant) bool {
 }
 
 func (s *Search) findRoundTime() media.Instant {
+	nextInterval := max(s.roundAt.Sub(s.changedAt), minRoundInterval)
 	switch {
 	case s.isSilent && s.roundAt <= s.changedAt:
 		return min(s.changedAt.Add(minRoundInterval), s.roundAt.Add(intermittentRoundInterval))
+	case s.isSilent && s.IsIdle:
+		return s.roundAt.Add(min(nextInterval, idleRoundInterval))
 	case s.isSilent:
-		return min(s.roundAt.Add(min(max(s.roundAt.Sub(s.changedAt), minRoundInterval), maxRoundInterval)), s.skipClassAt)
-	case !s.isSearching && s.confirmedClass > ClassUDP:
-		return s.nextUpgradeAt
-	default:
+		return min(s.roundAt.Add(min(nextInterval, maxRoundInterval)), s.skipClassAt)
+	case s.isSearching || s.confirmedClass == ClassUDP:
 		return media.Never
+	case s.IsIdle:
+		return max(s.nextUpgradeAt, s.roundAt.Add(idleRoundInterval))
+	default:
+		return s.nextUpgradeAt
 	}
 }
 
