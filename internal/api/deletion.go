@@ -57,7 +57,7 @@ func formatDeletion(deletion recording.Deletion) string {
 		parts = append(parts, "an unknown amount of footage on nodes that do not answer")
 	}
 	if deletion.MayLoseEvents {
-		parts = append(parts, "any alerts, bookmarks and audit events that the node has confirmed while it was unreachable")
+		parts = append(parts, "any alerts, bookmarks and audit events that the node has confirmed while it was unreachable, or that no other index node has received yet")
 	}
 	return strings.Join(parts, ", and ")
 }
