@@ -22,15 +22,15 @@ import (
 const maxRetentionDays = 36_525
 
 func (s *Server) setRetention(c *call, request client.RetentionRequest) (noContent, error) {
-	name, err := s.findPathGroup(c)
-	if err != nil {
-		return noContent{}, err
-	}
 	if request.RetentionSeconds < 0 {
 		return noContent{}, apierror.Errorf(apierror.Invalid, "retention_s %d is negative", request.RetentionSeconds)
 	}
 	if days := request.RetentionSeconds / int64(timetext.Day/time.Second); days > maxRetentionDays {
 		return noContent{}, apierror.Errorf(apierror.Invalid, "a retention of %d days is more than the limit of 100 years", days)
+	}
+	name, err := s.findPathGroup(c)
+	if err != nil {
+		return noContent{}, err
 	}
 	rule := recording.RetentionRule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
 	detail := "never delete footage"
