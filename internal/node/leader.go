@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/wait"
@@ -24,7 +25,8 @@ func (n *node) runLeaderCheck(ctx context.Context) error {
 		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
 			link, isLinked := mesh.FindState(links, node)
 			wasReached := link.Member.Process != 0 && reachedProcesses[node] == link.Member.Process
-			return isLinked && (wasReached && !link.Reachable && !mesh.IsReachedByPeer(links, node) || link.Health.Degraded)
+			isHeard := slices.ContainsFunc(links, func(other mesh.PeerState) bool { return other.Hears(node) })
+			return isLinked && (wasReached && !link.Reachable && !isHeard || link.Health.Degraded)
 		})
 		if err != nil {
 			n.logger.Warn("failed to start an etcd election", "error", err)

@@ -44,7 +44,8 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 		d.member.Process = process
 	}
 	hasChanged := d.silentTicks > lateAfterTicks || received.Health != d.latest.Health ||
-		!slices.Equal(received.Reaches, d.latest.Reaches) || !slices.Equal(received.SlowPeers, d.latest.SlowPeers)
+		!slices.Equal(received.Reaches, d.latest.Reaches) || !slices.Equal(received.SlowPeers, d.latest.SlowPeers) ||
+		!slices.Equal(received.LatePeers, d.latest.LatePeers)
 	if received.EchoProcess == self && received.EchoSentAt != d.latest.EchoSentAt {
 		d.silentTicks = 0
 		d.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
@@ -96,7 +97,7 @@ func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (medi
 func (d *Detector) GetState(isConnected bool) PeerState {
 	return PeerState{
 		Member: d.member, Reachable: isConnected && d.silentTicks <= d.getSuspectTicks(), Health: d.latest.Health, Reaches: d.latest.Reaches,
-		slowPeers: d.latest.SlowPeers, IsLate: d.silentTicks > lateAfterTicks,
+		slowPeers: d.latest.SlowPeers, LatePeers: d.latest.LatePeers, IsLate: d.silentTicks > lateAfterTicks,
 	}
 }
 

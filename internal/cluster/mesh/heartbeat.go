@@ -28,6 +28,7 @@ type Heartbeat struct {
 	// NeedsLink is set while the sender keeps the link open.
 	NeedsLink bool          `cbor:"9,keyasint,omitempty"`
 	PollDelay time.Duration `cbor:"10,keyasint,omitempty"`
+	LatePeers []NodeID      `cbor:"11,keyasint,omitempty"`
 }
 
 // NewHeartbeat returns a heartbeat with no echo. offset is Unix time minus the sender's monotonic time.
@@ -91,7 +92,9 @@ func (m *Mesh) sendHeartbeats() {
 	var reachablePeers []*peer
 	for _, p := range m.sortedPeers {
 		if p.published.Reachable && p.role.isPermanent {
-			next.Reaches = append(next.Reaches, p.node)
+			if next.Reaches = append(next.Reaches, p.node); p.published.IsLate {
+				next.LatePeers = append(next.LatePeers, p.node)
+			}
 		}
 		if p.published.Reachable && p.role.isLocal {
 			reachablePeers = append(reachablePeers, p)

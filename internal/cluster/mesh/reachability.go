@@ -16,6 +16,12 @@ func IsReachedByPeer(peers []PeerState, node NodeID) bool {
 	return slices.ContainsFunc(peers, func(peer PeerState) bool { return peer.Reachable && slices.Contains(peer.Reaches, node) })
 }
 
+// Hears reports whether the peer is on time, and has had node's latest heartbeats. After a node fails, that ends on every
+// peer before the first one suspects it. A decision that needs no peer to hear a suspected node therefore waits for none.
+func (s PeerState) Hears(node NodeID) bool {
+	return s.Reachable && !s.IsLate && slices.Contains(s.Reaches, node) && !slices.Contains(s.LatePeers, node)
+}
+
 // LacksMostVoters reports whether self reaches no majority of the voters among nodes, directly or through a peer.
 func LacksMostVoters(self NodeID, nodes []control.NodeInfo, peers []PeerState) bool {
 	voterCount, reachedCount := 0, 0

@@ -52,6 +52,8 @@ type PeerState struct {
 	Health Health
 	// Reaches lists the nodes that the peer finds reachable over permanent links, in rising order.
 	Reaches []NodeID
+	// LatePeers lists those of them that the peer finds late. Observers get no call for it.
+	LatePeers []NodeID
 	// Disconnects rises whenever messages to or from the peer may have been lost.
 	Disconnects uint64
 	// IsConnecting is set from the opening of a link on demand until its first round trip, failure or timeout.

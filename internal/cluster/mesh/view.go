@@ -200,5 +200,5 @@ func (s PeerState) Equals(other PeerState) bool {
 
 func (s PeerState) isIdentical(other PeerState) bool {
 	return s.Equals(other) && s.IsLate == other.IsLate && s.WentSilent == other.WentSilent && s.IsClosed == other.IsClosed &&
-		slices.Equal(s.slowPeers, other.slowPeers)
+		slices.Equal(s.slowPeers, other.slowPeers) && slices.Equal(s.LatePeers, other.LatePeers)
 }

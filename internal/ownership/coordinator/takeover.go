@@ -63,11 +63,12 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	if !c.checkOrSchedule(camera, c.view.MajorityReachedAt().Add(partialPartitionDelay)) {
 		return false
 	}
-	var dampingDelay time.Duration
+	// A watched camera does not wait until the slowest peer suspects the partner too.
+	dampingDelay, isPartialPartition := time.Duration(0), c.view.IsHeardByPeer(partner.Node)
 	if !camera.isWatched() {
-		dampingDelay = node.SuspicionDelay()
+		dampingDelay, isPartialPartition = node.SuspicionDelay(), c.view.IsReachedByPeer(partner.Node)
 	}
-	if c.view.IsReachedByPeer(partner.Node) {
+	if isPartialPartition {
 		return c.checkOrSchedule(camera, max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay+roleFactor*partialPartitionDelay))
 	}
 	return c.checkOrSchedule(camera, node.ChangedAt.Add(dampingDelay))

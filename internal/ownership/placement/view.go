@@ -141,6 +141,11 @@ func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
 	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Reachable && slices.Contains(node.Reaches, id) })
 }
 
+// IsHeardByPeer is IsReachedByPeer for a node of this subcluster, without the nodes that are late or find id late.
+func (v *View) IsHeardByPeer(id mesh.NodeID) bool {
+	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Hears(id) })
+}
+
 // IsComplete reports whether every node of the subcluster reaches every other.
 func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })

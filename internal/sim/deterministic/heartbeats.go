@@ -56,6 +56,11 @@ func (p *process) sendHeartbeat(session *linkSession) {
 	}
 	next := mesh.NewHeartbeat(0)
 	next.SentAt, next.Health, next.Reaches = p.getNow(), p.health, p.reaches
+	for _, link := range p.permanentLinks {
+		if link.Reachable && link.IsLate {
+			next.LatePeers = append(next.LatePeers, link.Member.Node)
+		}
+	}
 	session.detector.FillEcho(&next)
 	isNeeded := p.sim.now < session.neededUntil
 	var report []mesh.PeerState
