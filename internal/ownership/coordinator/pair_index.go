@@ -114,7 +114,7 @@ func (c *Coordinator) getScanTime(group *pairGroup) media.Instant {
 		}
 	case group.HasMember(c.self):
 		partner := group.GetPartner(c.self)
-		if !c.view.IsAlive(partner) && c.view.ChooseReplica(0, own) != nil || c.chooseSuccessor(0, group.Pair) != nil {
+		if c.isLate(partner) || !c.view.IsAlive(partner) && c.view.ChooseReplica(0, own) != nil || c.chooseSuccessor(0, group.Pair) != nil {
 			return c.now
 		}
 		return c.getDrainTime(group.Pair)

@@ -48,6 +48,7 @@ type change struct {
 	proposal *record.Record
 	reason   Reason
 	retryAt  media.Instant
+	lastRead lastRead
 	// informedNodes get the announcement: the old and the new members, and the node that asked for an adoption. The others
 	// have the watch, and a member tells any that still use the old pair.
 	informedNodes []mesh.NodeID
@@ -65,24 +66,30 @@ type pipeline struct {
 	outbox         map[outboxKey]*message
 }
 
-// evaluateCamera queues a read if the camera's record should change. It may release the camera's state.
+// evaluateCamera starts a change if the camera's record should change. It may release the camera's state.
 func (c *Coordinator) evaluateCamera(camera *cameraState) {
 	c.statistics.Evaluations++
-	if camera.phase == phaseQueued || camera.phase == phaseIdle && c.checkOrSchedule(camera, camera.retryAt) && c.needsChange(camera) {
+	switch {
+	case camera.phase == phaseQueued:
 		c.reads.queueRead(camera)
+	case camera.phase == phaseIdle && c.checkOrSchedule(camera, camera.retryAt):
+		c.startChange(camera)
 	}
 	c.settleCamera(camera)
 }
 
-func (c *Coordinator) needsChange(camera *cameraState) bool {
-	if len(camera.commands) > 0 {
-		return true
-	}
-	next, reason := c.planChange(camera)
-	if next == nil {
+func (c *Coordinator) startChange(camera *cameraState) {
+	switch next, reason := c.planChange(camera); {
+	case len(camera.commands) > 0 || next == nil && c.shouldReadAhead(camera):
+		c.reads.queueRead(camera)
+	case next == nil:
 		c.delegateCamera(camera)
+	case c.hasReadAhead(camera, reason):
+		camera.priority = priorityWatched
+		c.proposeChange(camera)
+	case reason != ReasonHandOver || c.takeHandOverToken(camera):
+		c.reads.queueRead(camera)
 	}
-	return next != nil && (reason != ReasonHandOver || c.takeHandOverToken(camera))
 }
 
 func (c *Coordinator) queueCommit(camera *cameraState) {
@@ -139,7 +146,7 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 	for index, id := range request.Cameras {
 		camera := c.cameras[id]
 		if err != nil {
-			camera.retryAt = now.Add(retryInterval)
+			camera.retryAt, camera.lastRead = now.Add(retryInterval), lastRead{}
 			if request.Origin != nil {
 				c.completeFirstCommand(camera, camera.record, err) // The error may concern only this origin.
 			} else {
@@ -164,6 +171,7 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 		case result.Record == nil:
 			c.finishChange(camera)
 		case request.Proposals == nil:
+			camera.lastRead = lastRead{result.Record.Revision, request.startedAt}
 			c.proposeChange(camera)
 		default:
 			c.finishCommit(camera, result)

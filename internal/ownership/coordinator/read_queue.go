@@ -95,7 +95,7 @@ func (c *Coordinator) startReads() {
 
 // startRead returns false if the reason for the change has ended while the camera was queued.
 func (c *Coordinator) startRead(camera *cameraState) bool {
-	if next, _ := c.planChange(camera); next == nil && len(camera.commands) == 0 {
+	if next, _ := c.planChange(camera); next == nil && len(camera.commands) == 0 && !c.shouldReadAhead(camera) {
 		c.finishChange(camera)
 		return false
 	}

@@ -19,6 +19,7 @@ import (
 const (
 	tickInterval       = 25 * time.Millisecond
 	ticksPerHeartbeat  = 2
+	ticksPerLateCheck  = 4
 	ticksPerHubTick    = 10
 	ticksPerCommit     = int(store.DefaultCommitInterval / tickInterval)
 	ticksPerViewUpdate = 200
@@ -154,8 +155,9 @@ func (p *process) runTick() {
 		p.hub.Tick(p.getNow())
 	}
 	p.sim.control.deliverWatch(p)
-	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
-		p.isViewStale = false
+	hasLatePeer := p.tickCount%ticksPerLateCheck == 0 && slices.ContainsFunc(p.permanentLinks, func(link mesh.PeerState) bool { return link.Reachable && link.IsLate })
+	if p.isViewStale || hasLatePeer || p.tickCount%ticksPerViewUpdate == 0 {
+		p.isViewStale = hasLatePeer
 		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.nodeStates), Links: p.links, Health: p.health}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}
