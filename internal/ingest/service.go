@@ -81,10 +81,15 @@ func New(config Config) (*Service, error) {
 // Address returns the bound address of the ingest port.
 func (s *Service) Address() netip.AddrPort { return s.pollers[0].socket.Address() }
 
-// Statuses returns the status of every camera that has, or recently had, a session with this process.
-func (s *Service) Statuses() (statuses []CameraStatus) {
-	s.readShards(func(sh *shard.Shard) { statuses = sh.AppendStatuses(statuses, media.Now()) })
-	return statuses
+// NewStatusReader returns a function that lists the status of every camera that has, or recently had, a session with this process.
+// One goroutine at a time may call it, and its result is valid until the next call.
+func (s *Service) NewStatusReader() func() []CameraStatus {
+	var statuses []CameraStatus
+	return func() []CameraStatus {
+		statuses = statuses[:0]
+		s.readShards(func(sh *shard.Shard) { statuses = sh.AppendStatuses(statuses, media.Now()) })
+		return statuses
+	}
 }
 
 // GetPollDelay returns the longest time between a shard's last two polls, or since its last one. It does not wait for a shard.

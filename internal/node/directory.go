@@ -14,7 +14,7 @@ func (n *node) buildDirectory() error {
 		Nodes:            n.cluster.Nodes(),
 		Fleet:            n.fleet,
 		StateDirectory:   n.settings.StateDirectory,
-		ListOwnStatuses:  n.ingest.Statuses,
+		ListOwnStatuses:  n.ingest.NewStatusReader(),
 		BuildReport:      func() *directory.Report { return n.api.BuildReport() },
 		HasQuorum:        n.cluster.HasQuorum,
 		LookupRecord:     n.ownership.Lookup,

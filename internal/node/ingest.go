@@ -62,5 +62,6 @@ func (n *node) buildIngest() (err error) {
 		return fmt.Errorf("ingest.listen: %w", err)
 	}
 	n.addCleanup(n.ingest.Close)
+	n.addComponent("garbage collector pacing", n.paceGarbageCollector)
 	return nil
 }

@@ -22,8 +22,6 @@ const (
 	// memory serve about 250 cameras, a quarter of what one shard can handle.
 	coresPerShard = 2
 	minShardBytes = 108 * mebibyte
-	// gcPercent lets the heap triple between collections while it is below the limit.
-	gcPercent = 200
 	// sleepingThreadCount is the part of GOMAXPROCS that eventloop.SleepOnThread occupies.
 	sleepingThreadCount = 1
 )
@@ -59,5 +57,5 @@ func (b memoryBudget) configureRuntime() {
 	hugepage.AdviseHeap(int(min(max(b.heap-smallPageBytes, 0), maxHugePageBytes)))
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + sleepingThreadCount)
 	debug.SetMemoryLimit(b.heap)
-	debug.SetGCPercent(gcPercent)
+	debug.SetGCPercent(maxGCPercent)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"iter"
 	"path/filepath"
 	"slices"
 
@@ -20,17 +21,19 @@ func (n *node) buildModemHistory() *modemhistory.History {
 		Index:           n.index,
 		ListCameraNodes: n.listCameraNodes,
 		Now:             n.readClusterTime,
-		LatestReports:   n.yieldModemReports,
+		LatestReports:   yieldModemReports(n.ingest.NewStatusReader()),
 		Logger:          n.logger,
 	})
 	n.addComponent("modem history", history.Run)
 	return history
 }
 
-func (n *node) yieldModemReports(yield func(modemhistory.Report) bool) {
-	for _, status := range n.ingest.Statuses() {
-		if status.AgentReportedAt != 0 && !yield(newModemReport(status)) {
-			return
+func yieldModemReports(listStatuses func() []ingest.CameraStatus) iter.Seq[modemhistory.Report] {
+	return func(yield func(modemhistory.Report) bool) {
+		for _, status := range listStatuses() {
+			if status.AgentReportedAt != 0 && !yield(newModemReport(status)) {
+				return
+			}
 		}
 	}
 }

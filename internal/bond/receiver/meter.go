@@ -48,6 +48,9 @@ func (m *pathMeter) addFragment(sessionTime time.Duration, fragment *codec.Fragm
 	}
 }
 
+// DiscardMeasurements starts the measurement of each path anew.
+func (r *Receiver) DiscardMeasurements() { clear(r.meters[:]) }
+
 // TakeMeasurements ends the current measurement of each path, and yields those of the paths in use.
 func (r *Receiver) TakeMeasurements(now media.Instant) iter.Seq[Measurement] {
 	return func(yield func(Measurement) bool) {

@@ -114,6 +114,7 @@ func (c *camera) endSession() {
 	if c.session != nil {
 		c.session.receiver.Close()
 		c.session.publishCompletions(nil)
+		c.session.setIdle(false)
 		c.session, c.isDeferred = nil, false
 	}
 }

@@ -74,7 +74,8 @@ type Group struct {
 	reorderBudget *receiver.Budget
 	shards        []*Shard
 	// completions maps a camera to the IDs of its requests that are uploaded, as a []uint32.
-	completions sync.Map
+	completions     sync.Map
+	idleCameraCount atomic.Int64
 	// overloadedUntil is a media.Instant.
 	overloadedUntil atomic.Int64
 	drops           [DropReasonCount]atomic.Uint64

@@ -90,10 +90,18 @@ func (s *session) publishCompletions(completed []uint32) {
 	s.hasCompletions = len(completed) > 0
 }
 
+// CountIdleCameras returns the number of sessions whose agents sent only heartbeats when they were last heard.
+func (g *Group) CountIdleCameras() int { return int(g.idleCameraCount.Load()) }
+
 func (s *session) setIdle(isIdle bool) {
-	if s.isIdle && !isIdle {
-		for range s.receiver.TakeMeasurements(s.camera.shard.now) { //nolint:revive // The idle period's measurements are discarded.
-		}
+	sh := s.camera.shard
+	switch {
+	case isIdle == s.isIdle:
+	case isIdle:
+		sh.group.idleCameraCount.Add(1)
+	default:
+		sh.group.idleCameraCount.Add(-1)
+		s.receiver.DiscardMeasurements()
 	}
 	s.isIdle = isIdle
 }
