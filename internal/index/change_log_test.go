@@ -75,3 +75,24 @@ func TestLateCallersShareACheckThatStartsAfterTheirCalls(t *testing.T) {
 		require.Equal(t, []mesh.NodeID{1, 2, 2}, []mesh.NodeID{<-results, <-results, <-results})
 	})
 }
+
+func TestNewReceiverGetsAValueThatTwoProcessesHavePut(t *testing.T) {
+	newStore := func() *tableStore[int, int] {
+		config := TableConfig[int, int]{Supersedes: func(value, stored int) bool { return value > stored }}
+		return &tableStore[int, int]{Stream: &Stream{}, config: config, origin: NewOrigin(), values: map[int]int{}}
+	}
+	copyOrigin := func(target, source *tableStore[int, int], origin Origin) {
+		batch, err := source.ReadBatch(origin, 0)
+		require.NoError(t, err)
+		require.NoError(t, target.ApplyBatch(batch))
+	}
+	first, second, receiver := newStore(), newStore(), newStore()
+	for _, store := range []*tableStore[int, int]{first, second} {
+		(*Table[int, int])(store).PutEntries(Entry[int, int]{Key: 1, Value: 7})
+	}
+	copyOrigin(first, second, second.origin)
+	copyOrigin(second, first, first.origin)
+	copyOrigin(receiver, first, second.origin)
+	copyOrigin(receiver, second, first.origin)
+	require.Equal(t, map[int]int{1: 7}, receiver.values)
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,7 @@ type network struct {
 	stoppedAt map[mesh.NodeID]time.Time
 	// requestBytes counts the bodies that each node has received.
 	requestBytes map[mesh.NodeID]int
+	answerDelays map[mesh.NodeID]time.Duration
 }
 
 // testNode is one process, with a table in which the higher value wins.
@@ -60,6 +62,7 @@ func startNetwork(t *testing.T, domains string) *network {
 	n := &network{
 		t: t, store: controltest.NewStore(), nodes: map[mesh.NodeID]*testNode{},
 		cutAt: map[link]time.Time{}, stoppedAt: map[mesh.NodeID]time.Time{}, requestBytes: map[mesh.NodeID]int{},
+		answerDelays: map[mesh.NodeID]time.Duration{},
 	}
 	for position, domain := range domains {
 		n.store.PutNode(control.NodeInfo{ID: mesh.NodeID(position + 1), FailureDomain: string(domain)})
@@ -126,6 +129,12 @@ func (n *network) healLinks() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.cutAt)
+}
+
+func (n *network) setAnswerDelay(id mesh.NodeID, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.answerDelays[id] = delay
 }
 
 func (n *network) takeRequestBytes(id mesh.NodeID) int {
@@ -196,8 +205,14 @@ func (node *testNode) SendRequest(ctx context.Context, id mesh.NodeID, method, p
 	request, response := httptest.NewRequestWithContext(ctx, method, path, body), httptest.NewRecorder()
 	node.network.mutex.Lock()
 	node.network.requestBytes[id] += int(request.ContentLength)
+	delay := node.network.answerDelays[id]
 	node.network.mutex.Unlock()
+	if !strings.HasSuffix(path, "/push") {
+		delay = 0
+	}
+	_ = wait.Sleep(ctx, delay/2)
 	target.mux.ServeHTTP(response, request)
+	_ = wait.Sleep(ctx, delay/2)
 	if _, err := node.crossLink(ctx, id); err != nil {
 		return err
 	}

@@ -9,20 +9,31 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 )
 
-// leasePeriod is how long after a part of a backlog the receiver expects the next part from the same node.
-const leasePeriod = time.Second
+const (
+	// backlogLeasePeriod is how long after a part of a backlog the receiver expects the next part from the same node.
+	backlogLeasePeriod = time.Second
+	// directLeasePeriod is how long after a push of the origin itself the receiver declines relays of it, unless they are
+	// urgent. Otherwise a receiver that lags would get each change three times.
+	directLeasePeriod = 3 * time.Second
+)
 
-// pushRequest carries batches, and asks for the cursors of their origins and of Queried.
+// minBacklogLength is the number of missing changes from which an origin gets one source.
+const minBacklogLength = 1000
+
+// pushRequest carries batches, and asks for the cursors of their origins and of Offered.
 type pushRequest struct {
 	Sender  mesh.NodeID
-	Batches []Batch  `cbor:",omitempty"`
-	Queried []Origin `cbor:",omitempty"`
-	// Continued has the relayed origins of which the sender has further batches.
-	Continued []Origin `cbor:",omitempty"`
+	Batches []Batch `cbor:",omitempty"`
+	// Offered has the cursors up to which the sender is about to relay.
+	Offered Cursors `cbor:",omitempty"`
+	// IsDirect means that the first batch has the sender's own changes, and IsUrgent that the relay was requested.
+	IsDirect, IsUrgent bool `cbor:",omitempty"`
+
+	byteCount int
 }
 
 func (r pushRequest) listOrigins() []Origin {
-	origins := append([]Origin{}, r.Queried...)
+	origins := slices.AppendSeq([]Origin{}, maps.Keys(r.Offered))
 	for _, batch := range r.Batches {
 		origins = append(origins, batch.Origin)
 	}
@@ -33,19 +44,20 @@ func (r pushRequest) listOrigins() []Origin {
 type pushResponse struct {
 	Generation uint64
 	Cursors    Cursors `cbor:",omitempty"`
-	// Leased has the origins whose backlog another node is sending.
+	// Leased has the origins that another node is sending.
 	Leased []Origin `cbor:",omitempty"`
 }
 
-// sourceLease gives the backlog of one origin one source.
+// sourceLease gives an origin one source, for as long as that is reachable.
 type sourceLease struct {
 	node      mesh.NodeID
 	expiresAt time.Time
+	isDirect  bool
 }
 
 func (s *Stream) handlePush(_ context.Context, request pushRequest) (response pushResponse, err error) {
 	// With the generation from before a concurrent Reset, the sender forgets these cursors at its next push.
-	response.Generation, response.Leased = s.generation.Load(), s.updateLeases(request)
+	response.Generation = s.generation.Load()
 	for _, batch := range request.Batches {
 		if err := s.config.Store.ApplyBatch(batch); err != nil {
 			return response, err
@@ -54,11 +66,12 @@ func (s *Stream) handlePush(_ context.Context, request pushRequest) (response pu
 	if response.Cursors, err = s.config.Store.ReadCursors(request.listOrigins()); err != nil {
 		return response, err
 	}
+	response.Leased = s.updateLeases(request, response.Cursors)
 	return response, s.config.Store.Sync()
 }
 
-// updateLeases returns the origins of request that another sender has leased.
-func (s *Stream) updateLeases(request pushRequest) (leased []Origin) {
+// updateLeases returns the offered origins that another sender has leased.
+func (s *Stream) updateLeases(request pushRequest, stored Cursors) (leased []Origin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
@@ -66,13 +79,18 @@ func (s *Stream) updateLeases(request pushRequest) (leased []Origin) {
 		s.receivedAt = now
 	}
 	maps.DeleteFunc(s.sources, func(_ Origin, lease sourceLease) bool { return now.After(lease.expiresAt) })
-	for _, origin := range request.listOrigins() {
-		switch lease, isLeased := s.sources[origin]; {
-		case isLeased && lease.node != request.Sender:
+	if request.IsDirect && len(request.Batches) > 0 {
+		s.sources[request.Batches[0].Origin] = sourceLease{node: request.Sender, expiresAt: now.Add(directLeasePeriod), isDirect: true}
+	}
+	for origin, offered := range request.Offered {
+		lease, isLeased := s.sources[origin]
+		isLeased = isLeased && lease.node != request.Sender && s.service.config.Mesh.IsReachable(lease.node)
+		switch {
+		case isLeased && (!lease.isDirect || !request.IsUrgent):
 			leased = append(leased, origin)
-		case slices.Contains(request.Continued, origin):
-			s.sources[origin] = sourceLease{node: request.Sender, expiresAt: now.Add(leasePeriod)}
-		case len(request.Queried) == 0:
+		case offered >= stored[origin]+minBacklogLength:
+			s.sources[origin] = sourceLease{node: request.Sender, expiresAt: now.Add(backlogLeasePeriod)}
+		case !lease.isDirect:
 			delete(s.sources, origin)
 		}
 	}

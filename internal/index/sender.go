@@ -125,11 +125,11 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
-// advanceRelay updates what is due, and returns the origins whose cursors must be read before any of it is sent.
-func (s *sender) advanceRelay() (queried []Origin) {
-	isRequested := s.isRelayRequested.Swap(false)
+// advanceRelay updates what is due, and reports whether the cursors of that must be read before any of it is sent.
+func (s *sender) advanceRelay() (needsQuery, isRequested bool) {
+	isRequested = s.isRelayRequested.Swap(false)
 	if !isRequested && time.Now().Before(s.relayAt) {
-		return nil
+		return false, false
 	}
 	held, _ := s.stream.readHeldCursors() // A failed store has nothing to relay.
 	origin, _ := s.stream.GetHead()
@@ -143,56 +143,65 @@ func (s *sender) advanceRelay() (queried []Origin) {
 	if s.getCursor(origin) > 0 && !s.hasFailed {
 		delete(s.due, origin) // Every push has reported it.
 	}
-	return slices.Collect(maps.Keys(s.due))
+	return len(s.due) > 0, isRequested
 }
 
 // sendChanges sends one push of changes, if there are any, and reports whether more are waiting.
 func (s *sender) sendChanges(ctx context.Context) (hasBacklog bool, err error) {
 	ownOrigin, head := s.stream.GetHead()
-	var request pushRequest
-	if !s.hasQueried {
-		request.Queried = s.advanceRelay()
+	request := pushRequest{Offered: Cursors{}}
+	if s.hasQueried {
+		s.hasQueried = false
+	} else if s.hasQueried, request.IsUrgent = s.advanceRelay(); s.hasQueried {
+		maps.Copy(request.Offered, s.due)
 	}
-	s.hasQueried = len(request.Queried) > 0
 	// This process's changes go first, since no other node has them. A cursor that is being queried may be outdated.
 	var origins []Origin
-	if s.getCursor(ownOrigin) < head && !slices.Contains(request.Queried, ownOrigin) {
+	if s.getCursor(ownOrigin) < head && request.Offered[ownOrigin] == 0 {
 		origins = append(origins, ownOrigin)
 	}
 	if !s.hasQueried {
 		delete(s.due, ownOrigin)
 		origins = slices.AppendSeq(origins, maps.Keys(s.due))
 	}
-	byteCount := 0
 	for _, origin := range origins {
-		if byteCount >= targetPushBytes {
-			break
+		if err := s.addBatches(&request, origin, origin == ownOrigin, head); err != nil {
+			return false, err
 		}
-		batch, err := s.stream.config.Store.ReadBatch(origin, s.getCursor(origin))
-		if err != nil {
-			return false, fmt.Errorf("read origin %x from change %d: %w", origin, s.getCursor(origin), err)
-		}
-		if batch.End <= batch.Start {
-			delete(s.due, origin) // The store has dropped it.
-			continue
-		}
-		counter := s.stream.service.metrics.sentBytes
-		if origin != ownOrigin {
-			counter = s.stream.service.metrics.relayedBytes
-			if batch.End < s.due[origin] {
-				request.Continued = append(request.Continued, origin)
-			}
-		}
-		counter.WithLabelValues(s.stream.config.Name).Add(float64(len(batch.Data)))
-		request.Batches, byteCount = append(request.Batches, batch), byteCount+len(batch.Data)
 	}
-	if len(request.Queried)+len(request.Batches) == 0 && !s.hasFailed && time.Since(s.pushedAt) < probeInterval {
+	if len(request.Offered)+len(request.Batches) == 0 && !s.hasFailed && time.Since(s.pushedAt) < probeInterval {
 		return false, nil
 	}
 	err = s.sendPush(ctx, request)
-	hasBacklog = err == nil && (len(s.removeConfirmed(s.due)) > 0 || (len(request.Batches) > 0 && s.getCursor(ownOrigin) < head))
+	hasBacklog = err == nil && (len(s.removeConfirmed(s.due)) > 0 || s.getCursor(ownOrigin) < head)
 	s.hasQueried = s.hasQueried && hasBacklog
 	return hasBacklog, err
+}
+
+// addBatches adds what the receiver lacks of origin, up to head if it is this process's, until the request has targetPushBytes.
+func (s *sender) addBatches(request *pushRequest, origin Origin, isOwn bool, head uint64) error {
+	counter, end := s.stream.service.metrics.relayedBytes, s.due[origin]
+	if isOwn {
+		counter, end, request.IsDirect = s.stream.service.metrics.sentBytes, head, true
+	}
+	cursor := s.getCursor(origin)
+	start := cursor
+	for start < end && request.byteCount < targetPushBytes {
+		batch, err := s.stream.config.Store.ReadBatch(origin, start)
+		if err != nil {
+			return fmt.Errorf("read origin %x from change %d: %w", origin, start, err)
+		}
+		if batch.End <= start {
+			delete(s.due, origin) // The store has dropped it.
+			return nil
+		}
+		counter.WithLabelValues(s.stream.config.Name).Add(float64(len(batch.Data)))
+		request.Batches, request.byteCount, start = append(request.Batches, batch), request.byteCount+len(batch.Data), batch.End
+	}
+	if !isOwn && start > cursor {
+		request.Offered[origin] = end
+	}
+	return nil
 }
 
 func (s *sender) sendPush(ctx context.Context, request pushRequest) error {

@@ -36,6 +36,8 @@ type Batch struct {
 // MaxBatchBytes limits Batch.Data. A Store should aim at a megabyte or less.
 const MaxBatchBytes = 16 << 20
 
+const maxPeerReceivers = 2
+
 // Store holds the changes of one Stream on one node. Its methods are called concurrently.
 type Store interface {
 	// ReadCursors returns the cursors of those of origins that the store has, or of all if origins is nil, in a new map.
@@ -148,8 +150,8 @@ func (s *Stream) readHeldCursors() (Cursors, error) {
 	return held, err
 }
 
-// chooseReceivers returns the reachable index nodes. If none of them works, it adds a node of the subcluster, which
-// keeps a second copy and forwards it.
+// chooseReceivers returns the reachable index nodes. If there is none, it adds a node of the subcluster, which forwards the
+// changes. A stream that needs copies also does that while none in another domain works.
 func (s *Stream) chooseReceivers(senders map[mesh.NodeID]*sender) (receivers []mesh.NodeID) {
 	current, holders := s.service.membership.Load(), s.service.ListPossibleHolders()
 	needsCopies := s.config.OnSynced != nil
@@ -158,7 +160,7 @@ func (s *Stream) chooseReceivers(senders map[mesh.NodeID]*sender) (receivers []m
 	isElsewhere := func(node mesh.NodeID) bool { return current.getDomain(node) != current.getDomain(s.service.self) }
 	addReceiver := func(node mesh.NodeID) {
 		receivers = append(receivers, node)
-		if senders[node] == nil || senders[node].isWorking() {
+		if !needsCopies || senders[node] == nil || senders[node].isWorking() {
 			hasReceiver, hasOtherDomain = true, hasOtherDomain || isElsewhere(node)
 		}
 	}
@@ -173,13 +175,15 @@ func (s *Stream) chooseReceivers(senders map[mesh.NodeID]*sender) (receivers []m
 	// Starting after this node's ID spreads the copies over the peers.
 	next, _ := slices.BinarySearch(peers, s.service.self)
 	peers = slices.Concat(peers[next:], peers[:next])
+	// The limit keeps an overload, in which no receiver works, from multiplying the traffic.
+	limit := len(receivers) + maxPeerReceivers
 	for _, node := range peers {
-		if isElsewhere(node) && (!hasReceiver || !hasOtherDomain) {
+		if isElsewhere(node) && (!hasReceiver || !hasOtherDomain) && len(receivers) < limit {
 			addReceiver(node)
 		}
 	}
 	for _, node := range peers {
-		if !isElsewhere(node) && !hasReceiver {
+		if !isElsewhere(node) && !hasReceiver && len(receivers) < limit {
 			addReceiver(node)
 		}
 	}

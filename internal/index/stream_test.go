@@ -252,11 +252,36 @@ func TestHandOverNeedsAnotherIndexNodeThatHasMergedTheNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := startNetwork(t, "abca")
 		require.True(t, n.getNode(4).service.ConfirmHandOver(t.Context(), 1))
-		putValues(n.getNode(1), 0, 200_000, 1) // Sending these takes four seconds.
+		n.setAnswerDelay(2, 8*time.Second)
+		n.setAnswerDelay(3, 8*time.Second)
+		n.getNode(1).putValue(1, 1)
 		require.False(t, n.getNode(4).service.ConfirmHandOver(t.Context(), 1))
-		advanceTime(10 * time.Second)
+		advanceTime(20 * time.Second)
 		require.True(t, n.getNode(1).service.ConfirmHandOver(t.Context(), 1))
 		n.cutLinks(4, 1, 2, 3)
 		require.False(t, n.getNode(2).service.ConfirmHandOver(t.Context(), 4))
 	})
+}
+
+func TestSlowIndexNodesCauseNoFurtherTraffic(t *testing.T) {
+	for name, slowNodes := range map[string][]mesh.NodeID{"one": {3}, "all": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const keyCount, entryBytes = 20_000, 8
+				n := startNetwork(t, "abcabc")
+				for _, id := range slowNodes {
+					n.setAnswerDelay(id, 2*time.Second)
+				}
+				n.takeRequestBytes(5)
+				for step := range 100 {
+					putValues(n.getNode(4), 1000+step*keyCount/100, keyCount/100, 1)
+					advanceTime(250 * time.Millisecond)
+				}
+				advanceTime(5 * time.Second)
+				require.Len(t, maps.Collect(n.getNode(3).table.All()), keyCount)
+				require.InDelta(t, keyCount*entryBytes, n.takeRequestBytes(3), 0.15*keyCount*entryBytes)
+				require.Zero(t, n.takeRequestBytes(5))
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"sync"
@@ -73,7 +74,8 @@ func (t *Table[Key, Value]) PutEntries(entries ...Entry[Key, Value]) {
 	defer t.mutex.Unlock()
 	var stored []Entry[Key, Value]
 	for _, entry := range entries {
-		if t.storeValue(t.origin, t.changes.GetCursor(t.origin), entry.Key, entry.Value) {
+		if value, exists := t.values[entry.Key]; !exists || t.config.Supersedes(entry.Value, value) {
+			t.storeValue(t.origin, t.changes.GetCursor(t.origin), entry.Key, entry.Value)
 			stored = append(stored, entry)
 		}
 	}
@@ -82,14 +84,21 @@ func (t *Table[Key, Value]) PutEntries(entries ...Entry[Key, Value]) {
 	}
 }
 
-func (t *Table[Key, Value]) storeValue(origin Origin, number uint64, key Key, value Value) (isStored bool) {
-	if stored, exists := t.values[key]; exists && !t.config.Supersedes(value, stored) {
-		return false
-	}
+func (t *Table[Key, Value]) storeValue(origin Origin, number uint64, key Key, value Value) {
 	t.values[key] = value
 	t.changes.AddChange(origin, Change[Key]{Key: key, Number: number})
 	delete(t.released, key)
-	return true
+}
+
+// isLatest reports whether entry replaces what is stored. Of equal values every holder keeps the same change. Otherwise a new
+// receiver could get each of two origins from the holder that has the key under the other.
+func (t *Table[Key, Value]) isLatest(origin Origin, entry numberedEntry[Key, Value]) bool {
+	stored, exists := t.values[entry.Key]
+	if !exists || t.config.Supersedes(entry.Value, stored) {
+		return true
+	}
+	storedOrigin, storedNumber, _ := t.changes.GetLatest(entry.Key)
+	return !t.config.Supersedes(stored, entry.Value) && cmp.Or(cmp.Compare(origin, storedOrigin), cmp.Compare(entry.Number, storedNumber)) > 0
 }
 
 func (t *Table[Key, Value]) reportChanges(entries []Entry[Key, Value]) {
@@ -168,6 +177,9 @@ func (s *tableStore[Key, Value]) ReadBatch(origin Origin, start uint64) (Batch, 
 }
 
 func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
+	if cursors, _ := s.ReadCursors([]Origin{batch.Origin}); batch.End <= cursors[batch.Origin] {
+		return nil
+	}
 	var entries []numberedEntry[Key, Value]
 	if err := rpc.Decoding.Unmarshal(batch.Data, &entries); err != nil {
 		return fmt.Errorf("decode a batch of table %s: %w", s.config.Name, err)
@@ -180,7 +192,8 @@ func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
 	}
 	var stored []Entry[Key, Value]
 	for _, entry := range entries {
-		if entry.Number >= t.changes.GetCursor(batch.Origin) && t.storeValue(batch.Origin, entry.Number, entry.Key, entry.Value) {
+		if entry.Number >= t.changes.GetCursor(batch.Origin) && t.isLatest(batch.Origin, entry) {
+			t.storeValue(batch.Origin, entry.Number, entry.Key, entry.Value)
 			stored = append(stored, Entry[Key, Value]{Key: entry.Key, Value: entry.Value})
 		}
 	}
