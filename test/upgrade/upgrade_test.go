@@ -92,9 +92,23 @@ func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 	}
 }
 
+// releaseDirectory has the source and the programs of each release that a test has built. The tests run one at a time.
+var releaseDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if releaseDirectory, err = os.MkdirTemp("", "fieldcam-releases-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(releaseDirectory)
+	m.Run()
+}
+
 func (u *upgrade) buildRelease(commit string) {
-	source := u.t.TempDir()
-	build := exec.Command("bash", "-euo", "pipefail", "-c", `git -C ../.. archive "$1" | tar -x -C "$2"
+	source := filepath.Join(releaseDirectory, commit)
+	build := exec.Command("bash", "-euo", "pipefail", "-c", `[ ! -x "$2/bin/viewer" ] || exit 0
+		mkdir -p "$2"
+		git -C ../.. archive "$1" | tar -x -C "$2"
 		cp -r testdata/viewer "$2/cmd/"
 		go -C "$2" build -buildvcs=false -o bin/ ./cmd/fieldcam ./cmd/viewer`, "bash", commit, source)
 	output, err := build.CombinedOutput()
@@ -130,9 +144,9 @@ func (u *upgrade) writeReleasedState() (stored storedState) {
 	for _, camera := range []string{"recorded", "interrupted", "offline"} {
 		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
 	}
+	u.runCommand(u.released, "retention", "set", "patrol", "72h")
 	u.runCommand(u.released, formatAgentArguments("recorded", "--source", "clip.mp4")...)
 	u.runCommand(u.released, "user", "add", "dispatcher")
-	u.runCommand(u.released, "retention", "set", "patrol", "72h")
 	u.runCommand(u.released, "hold", "add", "recorded", "--case", "27-1", "--start", "1h")
 	u.runCommand(u.released, "export", "recorded", "--start", "1h", "--case", "27-1", "-o", "released.zip")
 	u.runCommand(u.released, "cluster", "backup", "control.backup", "--config", formatConfigName(0))
