@@ -24,13 +24,13 @@ func TestStatusReachesEveryNodeAndIsHeldOnlyByTheIndexNodes(t *testing.T) {
 	f.addCameras("patrol", "214")
 	f.connectCamera(f.nodes[3], 1, depot)
 	for _, node := range f.nodes {
-		assert.Equal(t, depot, *f.waitForState(node, 1, client.CameraLive).Position)
+		assert.Equal(t, depot, *f.waitForState(node, client.CameraLive).Position)
 		require.Eventually(t, func() bool { return node.GetOverview().Totals.CountByState[0] == 1 }, testTimeout, pollInterval)
 	}
 	assert.False(t, f.nodes[4].ObserveLocally(1).Exists)
 
 	f.nodes[3].dropStatus(1)
-	assert.True(t, f.waitForState(f.nodes[4], 1, client.CameraOffline).PositionLastKnown)
+	assert.True(t, f.waitForState(f.nodes[4], client.CameraOffline).PositionLastKnown)
 }
 
 func TestCameraIsUnknownWhileItsOwnerRunsAndSendsNoStatuses(t *testing.T) {
@@ -38,7 +38,7 @@ func TestCameraIsUnknownWhileItsOwnerRunsAndSendsNoStatuses(t *testing.T) {
 	f := startFixture(t, 4)
 	f.addCameras("patrol", "214")
 	f.connectCamera(f.nodes[3], 1, depot)
-	f.waitForState(f.nodes[0], 1, client.CameraLive)
+	f.waitForState(f.nodes[0], client.CameraLive)
 	f.nodes[3].stop()
 	require.Eventually(t, func() bool {
 		state := f.nodes[0].DescribeLocally(f.fleet.GetCamera(1)).State
@@ -46,7 +46,7 @@ func TestCameraIsUnknownWhileItsOwnerRunsAndSendsNoStatuses(t *testing.T) {
 		return state == client.CameraUnknown
 	}, testTimeout, pollInterval)
 	f.meshes.Stop(3)
-	assert.WithinDuration(t, time.Now(), f.waitForState(f.nodes[0], 1, client.CameraOffline).LastContact.Time(), 2*testTimeout)
+	assert.WithinDuration(t, time.Now(), f.waitForState(f.nodes[0], client.CameraOffline).LastContact.Time(), 2*testTimeout)
 	summary, err := f.nodes[0].SummarizeFleet(t.Context(), allGroups.Groups)
 	require.NoError(t, err)
 	assert.Equal(t, 1, summary.Totals.CountByState[findStateIndex(client.CameraOffline)])
@@ -57,8 +57,8 @@ func TestNewIndexNodeLearnsWhatFormerOwnersReported(t *testing.T) {
 	f := startFixture(t, 5)
 	f.addCameras("patrol", "214")
 	f.connectCamera(f.nodes[3], 1, depot)
-	f.waitForState(f.nodes[1], 1, client.CameraLive)
-	f.waitForState(f.nodes[2], 1, client.CameraLive)
+	f.waitForState(f.nodes[1], client.CameraLive)
+	f.waitForState(f.nodes[2], client.CameraLive)
 	f.restartNode(3, t.TempDir())
 	f.editRecord(1, func(edited *record.Record) { edited.Owner = f.nodes[4].mesh.Self() })
 	f.nodes[4].putStatus(Status{Camera: 1, Connected: true, Spool: 7})

@@ -194,11 +194,12 @@ func (n *testNode) listStatuses() []Status {
 	return statuses
 }
 
-func (f *fixture) waitForState(node *testNode, camera media.CameraID, expected client.CameraState) (description client.Camera) {
+// waitForState returns camera 1 once node gives it the expected state.
+func (f *fixture) waitForState(node *testNode, expected client.CameraState) (description client.Camera) {
 	f.t.Helper()
 	require.EventuallyWithT(f.t, func(c *assert.CollectT) {
-		observed := node.Observe(context.Background(), camera)
-		description = node.DescribeCamera(f.fleet.GetCamera(camera), &observed)
+		observed := node.Observe(context.Background(), 1)
+		description = node.DescribeCamera(f.fleet.GetCamera(1), &observed)
 		assert.Equal(c, expected, description.State)
 	}, testTimeout, pollInterval)
 	return description

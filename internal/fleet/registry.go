@@ -228,7 +228,8 @@ func (r *Registry) ListCameras() []*Camera {
 		}
 		merged = append(merged, camera)
 	}
-	r.sorted = append(merged, added...)
+	merged = append(merged, added...)
+	r.sorted = merged
 	return r.sorted
 }
 

@@ -45,7 +45,7 @@ func benchmarkInterfaces(b *testing.B, cameraCount int) {
 		"camera move unit-5 group-COUNT",
 		"camera import fleet.csv --dry-run", "__complete camera show unit-", "timeline 214 --start 1h",
 		"hold add 214 --case COUNT --start 1h",
-		"retention set patrol 30d", "user add user-COUNT", "token create token-COUNT", "audit 214",
+		"retention set patrol 30d --yes", "user add user-COUNT", "token create token-COUNT", "audit 214",
 	)
 }
 
