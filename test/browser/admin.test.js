@@ -106,7 +106,7 @@ test("a new user changes the password and is signed out when disabled", async (t
     "Change");
   await userPage.getByText("Your password was changed").waitFor();
   assert.deepEqual(await userPage.getByRole("navigation", { name: "Administration" }).getByRole("link").allTextContents(),
-    ["Cluster", "Modems", "Your account"]);
+    ["Cluster", "Uploads", "Modems", "Your account"]);
 
   await clickButton(getRow(page, "desk1"), "Disable");
   await userPage.getByRole("heading", { name: "Sign in" }).waitFor();
@@ -330,7 +330,7 @@ test("the cluster page shows the loss of the node that served it, and loads agai
   const page = await openAdministration(t, "Cluster");
   await waitUntil("the worker is active",
     () => page.evaluate(async () => (await navigator.serviceWorker.getRegistration())?.active?.state));
-  await page.getByText("3 of 3").waitFor();
+  await page.getByText("3 of 3", { exact: true }).waitFor();
   await cluster.callMethod("killNode", 0);
   await getRow(page, "node1", "Down").waitFor();
   await page.getByRole("alert").getByText("Node down or unreachable: node1").waitFor();

@@ -49,7 +49,8 @@ test("a replay leaves a node that stops in the middle of a response", async (t) 
     window.fetch = async (url, request) => {
       const { origin } = new URL(url);
       if (origin === window.stalledOrigin) return new Promise((_, reject) => request.signal.addEventListener("abort", reject));
-      if (window.stalledOrigin || !url.includes("/replay?")) return fetch(url, request);
+      if (!url.includes("/replay?")) return fetch(url, request);
+      if (window.stalledOrigin) return fetch(url, request).then((response) => (window.laterResponse = response));
       window.stalledOrigin = origin;
       return new Response(new ReadableStream({
         start: (controller) => request.signal.addEventListener("abort", () => controller.error(window.abortReason = request.signal.reason)),
@@ -59,7 +60,8 @@ test("a replay leaves a node that stops in the middle of a response", async (t) 
   const page = await openConsole(t, `/?cameras=1&time=${recordedTime}&paused`, { prepare: (newPage) => newPage.addInitScript(stallFirstReplay) });
   // A picture would prove nothing, because near the present the live subscription supplies one.
   assert.match(await waitUntil("the request is aborted", () => page.evaluate(() => window.abortReason?.message)), /stopped answering/);
-  await page.waitForResponse(/\/replay\?/);
+  // A paused replay makes one request, which may be answered before a listener could be added.
+  await waitUntil("another node answers", () => page.evaluate(() => window.laterResponse?.ok));
 });
 
 test("the incident log, its hold and its Unit filter have both names of a renamed camera", async (t) => {
@@ -151,6 +153,10 @@ test("a click on a moving vehicle opens all its cameras, and a search names a ca
   const page = await openConsole(t, "/", { prepare: (newPage) => mockFleet(newPage, listCameras) });
   await page.getByText("Indoors").waitFor();
   await pickPlace(page);
+  await waitUntil("the units are on the map", async () => {
+    await page.locator(".map canvas").hover();
+    return page.locator(".map canvas").getAttribute("title");
+  });
   await page.locator(".map canvas").click();
   assert.deepEqual(await listWallIds(page), [1, 2]);
   await page.route(/radius_m/, (route) => route.fulfill({ json: { features: [] } }));

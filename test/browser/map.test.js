@@ -162,8 +162,8 @@ test("a connected unit with an old fix is shown as last known, with its age", as
   assert.deepEqual(await listResults(page), ["Tunnel 0 m, last known 11 min ago", "Street 500 m"]);
   await page.getByRole("button", { name: "Remove the point" }).click();
   await page.getByRole("button", { name: "Zoom the map in" }).click();
-  await page.locator(".map canvas").hover();
-  assert.equal(await page.locator(".map canvas").getAttribute("title"), "Tunnel, last known 11 min ago");
+  const readTitle = () => page.locator(".map canvas").hover().then(() => page.locator(".map canvas").getAttribute("title"));
+  assert.equal(await waitUntil("the unit is on the map", readTitle), "Tunnel, last known 11 min ago");
   assert.equal(await findPixel(page, [0x3e, 0xcf, 0x8e]), undefined);
   await page.keyboard.press("n");
   await page.getByRole("option", { name: "Tunnel" }).getByText("500 m, last known 11 min ago").waitFor();
@@ -191,6 +191,18 @@ test("units at one point show their count, and a long label and the wall's ring 
   const redLevels = await page.locator(".map canvas").evaluate((canvas) =>
     [...canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2 + 11, 1, 10).data].filter((_, index) => index % 4 === 0));
   assert.ok(Math.min(...redLevels) < 64, `the ring has no dark outline: ${redLevels}`);
+});
+
+test("an area with too many units is drawn as cells, and zooming in shows the units", async (t) => {
+  const page = await openTestPage(t, browser);
+  await routeCameras(page, Array.from({ length: 2500 }, (_, index) => ({ name: `Car ${index + 1}`, meters: 20 * index })));
+  await signInWithLink(page, cluster);
+  await page.getByText("Zoom in to see single units").waitFor();
+  await waitUntil("a cell is drawn", () => findPixel(page, [0x3e, 0xcf, 0x8e]));
+  await findPlace(page, "39.83, -98.58");
+  await page.getByText("Zoom in to see single units").waitFor({ state: "detached" });
+  await page.locator(".map canvas").click();
+  await page.locator(".tile", { hasText: "Car 1" }).waitFor();
 });
 
 test("a note's characters that would reorder text are shown as code points", async (t) => {
