@@ -21,6 +21,8 @@ const (
 	diskWarningDays = 14
 	// maxClockOffset is far above the error of a clock that NTP sets.
 	maxClockOffset = 2 * time.Second
+	// minPartialDuration exceeds the time in which a node that starts connects to the index nodes.
+	minPartialDuration = 2 * time.Second
 	// maxNamedCount is the most nodes or cameras that an alarm names.
 	maxNamedCount = 5
 )
@@ -42,7 +44,7 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 
 func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 	return client.AlarmList{
-		Alarms: s.listAlarms(s.readClusterState(), c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
+		Alarms: s.listAlarms(s.readClusterState(false), c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
 		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
 	}, nil
 }
@@ -64,7 +66,7 @@ func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []reco
 	alarms.addNodeFaults(nodes)
 	alarms.add(state.hasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
 		"Node cut off from the quorum; check its control port: %s.", formatNodeNames(state.cutOffNames, nodes))
-	alarms.add(state.overview.IsPartial, client.AlarmNoIndexNode,
+	alarms.add(state.overview.PartialFor >= minPartialDuration, client.AlarmNoIndexNode,
 		"This node reaches no index node. It has only its own cameras' states and positions, and may lack alerts.")
 	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)

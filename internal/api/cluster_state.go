@@ -51,15 +51,19 @@ func (s *Server) BuildReport() *directory.Report {
 		}
 	}
 	var err error
-	if report.Data, err = json.Marshal(s.readOwnSubcluster()); err != nil {
+	if report.Data, err = json.Marshal(s.readOwnSubcluster(true)); err != nil {
 		s.Logger.Error("cannot encode the report of the subcluster", "error", err)
 		return nil
 	}
 	return report
 }
 
-func (s *Server) readOwnSubcluster() subclusterReport {
+// readOwnSubcluster takes the coordinator's lock only if needsCounts is set.
+func (s *Server) readOwnSubcluster(needsCounts bool) subclusterReport {
 	report := subclusterReport{Storage: s.Recording.Status(), OwnedCounts: map[mesh.NodeID]int{}, Shortages: s.ListShortages()}
+	if !needsCounts {
+		return report
+	}
 	loads := s.Ownership.Loads()
 	for _, node := range s.Nodes.ListSubclusterOf(s.Mesh.Self().Node) {
 		report.OwnedCounts[node.ID] = loads[node.ID].Owned
@@ -87,9 +91,9 @@ func (s *Server) decodeReports(overview *directory.Overview) map[control.Subclus
 	return decoded.bySubcluster
 }
 
-func (s *Server) readClusterState() *clusterState {
+func (s *Server) readClusterState(needsCounts bool) *clusterState {
 	overview := s.Directory.GetOverview()
-	return s.joinClusterState(overview, s.readOwnSubcluster(), s.decodeReports(overview))
+	return s.joinClusterState(overview, s.readOwnSubcluster(needsCounts), s.decodeReports(overview))
 }
 
 // joinClusterState takes the figures of a subcluster with no report as unknown.

@@ -70,7 +70,7 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	state := c.server.readClusterState()
+	state := c.server.readClusterState(false)
 	alarms := c.server.listAlarms(state, auth.Grant{Role: administrator, Groups: []string{auth.AllGroups}})
 	for _, kind := range alarmKinds {
 		value := 0.0
@@ -79,7 +79,10 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		sendGauge(alarmMetric, value, string(kind))
 	}
-	totals := &state.overview.Totals
+	totals := state.overview.Totals
+	if totals == nil {
+		return
+	}
 	for index, name := range directory.CameraStates {
 		sendGauge(cameraMetric, float64(totals.CountByState[index]), string(name))
 	}

@@ -39,7 +39,7 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	if err != nil {
 		return client.Status{}, err
 	}
-	state := s.readClusterState()
+	state := s.readClusterState(true)
 	storage := state.storage
 	status := client.Status{
 		Version:      s.Version,

@@ -140,15 +140,16 @@ func (d *Directory) FindExtent(groups []string) (extent *client.Area) {
 
 // Overview is what every node knows of the whole cluster without a call. It is at most about a second old.
 type Overview struct {
-	Totals Totals
+	// Totals is nil while no index node answers.
+	Totals *Totals
 	// SpoolMinutes is the time in which the first rate-limited camera's spool would fill with no upload, or +Inf.
 	SpoolMinutes float64
 	// OverBudget has, for each group, its connected cameras with a modem past its budget.
 	OverBudget map[string]CameraSample `cbor:",omitempty"`
 	// Reports has one report of each subcluster, if there are several.
 	Reports []Report `cbor:",omitempty"`
-	// IsPartial means that no index node answered.
-	IsPartial bool
+	// PartialFor is the time since the first of the latest calls that no index node answered.
+	PartialFor time.Duration `cbor:"-"`
 }
 
 // CameraSample is a number of cameras, and the lowest few of their IDs.
@@ -162,7 +163,7 @@ func (d *Directory) GetOverview() *Overview { return d.subscription.overview.Loa
 
 // buildOverview needs the read lock.
 func (d *Directory) buildOverview(rows *rowSet) *Overview {
-	overview := &Overview{Totals: rows.sumTotals(nil), SpoolMinutes: math.Inf(1), OverBudget: map[string]CameraSample{}, Reports: d.table.listReports()}
+	overview := &Overview{Totals: new(rows.sumTotals(nil)), SpoolMinutes: math.Inf(1), OverBudget: map[string]CameraSample{}, Reports: d.table.listReports()}
 	for limited := range rows.limited {
 		overview.SpoolMinutes = min(overview.SpoolMinutes, limited.spoolMinutes)
 	}

@@ -25,7 +25,10 @@ func TestStatusReachesEveryNodeAndIsHeldOnlyByTheIndexNodes(t *testing.T) {
 	f.connectCamera(f.nodes[3], 1, depot)
 	for _, node := range f.nodes {
 		assert.Equal(t, depot, *f.waitForState(node, client.CameraLive).Position)
-		require.Eventually(t, func() bool { return node.GetOverview().Totals.CountByState[0] == 1 }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool {
+			totals := node.GetOverview().Totals
+			return totals != nil && totals.CountByState[0] == 1
+		}, testTimeout, pollInterval)
 	}
 	assert.False(t, f.nodes[4].ObserveLocally(1).Exists)
 
@@ -133,7 +136,7 @@ func TestOverviewHasTheShortestSpoolTimeAndTheCamerasPastTheirBudget(t *testing.
 	overview := f.nodes[0].answerFollow(followRequest{NeedsOverview: true}).Overview
 	assert.InDelta(t, 191, overview.SpoolMinutes, 1)
 	assert.Equal(t, map[string]CameraSample{"patrol": {Count: 1, IDs: []media.CameraID{4}}}, overview.OverBudget)
-	assert.Equal(t, Totals{CountByState: [9]int{4}, BacklogBytes: 75, DeferringCount: 1, DeferredBytes: 70}, overview.Totals)
+	assert.Equal(t, Totals{CountByState: [9]int{4}, BacklogBytes: 75, DeferringCount: 1, DeferredBytes: 70}, *overview.Totals)
 }
 
 func TestConnectedCameraWithoutVideoIsClassifiedByItsCause(t *testing.T) {

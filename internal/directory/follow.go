@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -66,6 +67,10 @@ type areaResponse struct {
 var digestSeed = maphash.MakeSeed()
 
 func (d *Directory) answerFollow(request followRequest) (response followResponse) {
+	if len(request.Cameras)+len(request.NewCameras)+len(request.Areas) == 0 && d.IsPartial() {
+		// A node without consoles is spared a row for each camera of the fleet.
+		return followResponse{Overview: &Overview{SpoolMinutes: math.Inf(1)}}
+	}
 	var described []*fleet.Camera
 	d.readRows(false, func(rows *rowSet) {
 		isContinued := request.Identity == rows.identity

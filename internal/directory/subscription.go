@@ -65,11 +65,11 @@ type subscription struct {
 	// round is that of the last request, and appliedRound that of the last response.
 	round, appliedRound round
 	// updated is closed and replaced after each response.
-	updated                  chan struct{}
-	identity                 uint64
-	unitCursor, cameraCursor version
-	describedAt              time.Time
-	isPartial                bool
+	updated                   chan struct{}
+	identity                  uint64
+	unitCursor, cameraCursor  version
+	describedAt, partialSince time.Time
+	isPartial                 bool
 }
 
 func (s *subscription) initialize() {
@@ -191,8 +191,8 @@ func (s *subscription) applyResponse(request *followRequest, areas []*followedAr
 
 // storeOverview keeps the other subclusters' last reports while this node has none.
 func (s *subscription) storeOverview(overview *Overview) {
-	if overview.IsPartial = s.isPartial; s.isPartial {
-		overview.Reports = slices.Clone(s.overview.Load().Reports)
+	if s.isPartial {
+		overview.Totals, overview.PartialFor, overview.Reports = nil, time.Since(s.partialSince), slices.Clone(s.overview.Load().Reports)
 		for position := range overview.Reports {
 			overview.Reports[position].IsOutdated = true
 		}
@@ -202,7 +202,7 @@ func (s *subscription) storeOverview(overview *Overview) {
 
 // setPartial keeps the units on the map at their last known positions while the node has only its own.
 func (s *subscription) setPartial(isPartial bool) {
-	s.isPartial = isPartial
+	s.isPartial, s.partialSince = isPartial, time.Now()
 	for _, area := range s.areas {
 		if area.lastKnown = nil; isPartial {
 			area.lastKnown = area.units

@@ -133,6 +133,7 @@ func TestConsoleFollowsThroughTheLossOfIndexNodes(t *testing.T) {
 	summary, err := node.SummarizeFleet(t.Context(), allGroups.Groups)
 	require.NoError(t, err)
 	assert.True(t, summary.IsPartial)
+	require.Eventually(t, func() bool { return node.GetOverview().PartialFor > 0 && node.GetOverview().Totals == nil }, testTimeout, pollInterval)
 
 	owner.moveCamera(1, farAway)
 	for _, other := range f.nodes {

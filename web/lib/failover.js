@@ -6,6 +6,8 @@ import { getAddresses, requestJSON } from "./request.js";
 const PROBE_TIMEOUT_MS = 10_000;
 const CHECK_INTERVAL_MS = 60_000;
 const RECHECK_INTERVAL_MS = 5000;
+/** A check takes the nodes to which the page would move first, and as many others, so that a node's load does not grow with the cluster. */
+const PROBE_COUNT = 3;
 
 /** @type {string[]} Base URLs of the nodes that are up, but to which this browser cannot connect. */
 let unusableAddresses = [];
@@ -42,7 +44,9 @@ function registerServiceWorker() {
 }
 
 async function findUnusableAddresses() {
-  const addresses = getAddresses().toSorted();
+  const others = getAddresses().slice(PROBE_COUNT);
+  const sample = Array.from({ length: Math.min(PROBE_COUNT, others.length) }, () => others.splice(Math.random() * others.length, 1)[0]);
+  const addresses = getAddresses().filter((address, index) => index < PROBE_COUNT || [...sample, ...unusableAddresses].includes(address)).sort();
   const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
   const probes = await Promise.allSettled(addresses.map((address) => fetch(`${address}/livez`, { method: "HEAD", signal })));
   const failed = addresses.filter((_, index) => probes[index].status === "rejected");

@@ -9,6 +9,7 @@ const WRITE_OPTIONS = { delayMs: 0, timeoutMs: 60_000 };
 const NO_QUORUM_HEADER = "Fieldcam-No-Quorum";
 const SINGLE_COPY_HEADER = "Fieldcam-Single-Copy";
 const REVISION_HEADER = "Fieldcam-Revision";
+const ADDRESS_ROTATION = Math.random();
 const MAX_CHANGE_ATTEMPTS = 4;
 /** A superseded change fails from this age, since its user may have decided otherwise meanwhile. */
 const MAX_REPEATED_CHANGE_AGE_MS = 5000;
@@ -96,7 +97,9 @@ export function getAddresses() {
 
 /** @param {string[]} announced The base URLs of the cluster's nodes. */
 export function learnAddresses(announced) {
-  const known = [location.origin, ...announced];
+  // Each page starts at another node, so that the consoles of a failed one spread over the cluster.
+  const startIndex = Math.floor(ADDRESS_ROTATION * announced.length);
+  const known = [location.origin, ...announced.slice(startIndex), ...announced.slice(0, startIndex)];
   addresses = [...new Set([...addresses.filter((address) => known.includes(address)), ...known])];
   localStorage.setItem(ADDRESSES_KEY, known.join(" "));
 }
