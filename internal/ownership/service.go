@@ -2,7 +2,6 @@ package ownership
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,8 +139,7 @@ func (s *Service) runTick() (nextTickAt media.Instant) {
 	health, reports := s.config.Health(), takeQueued(&s.reportMutex, &s.reports)
 	s.runStep(func(now media.Instant) {
 		// The mesh calls no observer for a late peer. The coordinator ticks at least once before the suspicion.
-		hasLatePeer := slices.ContainsFunc(s.config.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable && peer.IsLate })
-		if s.isViewStale.Swap(hasLatePeer) || hasLatePeer || health != s.health || now.Sub(s.observedAt) > observationInterval {
+		if s.isViewStale.Swap(false) || s.coordinator.View().HasOtherLateNodes(s.config.Mesh.Peers()) || health != s.health || now.Sub(s.observedAt) > observationInterval {
 			s.health, s.observedAt = health, now
 			s.coordinator.ApplyObservation(now, placement.Observation{
 				Nodes: s.nodes.List(), Peers: s.config.Mesh.ListNodeStates(), Links: s.config.Mesh.Links(), Health: health,

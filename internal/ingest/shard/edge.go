@@ -37,10 +37,8 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	}
 	d := datagram{data: received.Data, header: header, route: route{s.self.Node, received.From}, arrivedAt: received.ArrivedAt}
 	e, kind := s.findEntry(header.Camera), mesh.KindUrgentUplink
-	if e.hasOwner() {
-		if d.epoch = e.Epoch; s.now >= e.nextPairCheckAt {
-			s.checkPair(e)
-		}
+	if s.checkPair(e); e.hasOwner() {
+		d.epoch = e.Epoch
 	}
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
@@ -111,7 +109,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
 	e := s.findEntry(d.header.Camera)
-	if e != nil && d.epoch < e.Epoch {
+	if s.checkPair(e); e != nil && d.epoch < e.Epoch {
 		s.informEdge(e, d.route.edge)
 	}
 	switch {

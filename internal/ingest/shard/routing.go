@@ -73,13 +73,16 @@ func (s *Shard) isOwnerLate(e *entry) bool {
 	return owner != nil && owner.IsLate
 }
 
-// checkPair runs while an assigned camera sends to this node. It tells the coordinator of a pair that cannot store the camera's
-// frames. For a watched camera it keeps the link to the replica open, which a takeover needs at once.
+// checkPair runs for each datagram of e, which may be nil. It tells the coordinator of a pair that cannot store the camera's
+// frames. It keeps the links to both members open: a takeover needs the replica's at once, and without voters nothing else
+// shows that the members work.
 func (s *Shard) checkPair(e *entry) {
-	e.nextPairCheckAt = s.now.Add(pairCheckInterval)
-	if !e.isDeferred && e.Replica != s.self {
-		s.config.Network.OpenLink(e.Replica.Node)
+	if !e.hasOwner() || s.now < e.nextPairCheckAt {
+		return
 	}
+	e.nextPairCheckAt = s.now.Add(pairCheckInterval)
+	s.config.Network.OpenLink(e.Owner.Node)
+	s.config.Network.OpenLink(e.Replica.Node)
 	owner, replica := s.findHealth(e.Owner), s.findHealth(e.Replica)
 	if !s.isPartitioned && !s.lacksQuorum && (owner == nil || replica == nil || !owner.IsWritable() || !replica.IsWritable()) {
 		s.sendReport(e, coordinator.Report{IsUnserved: true})

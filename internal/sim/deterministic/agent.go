@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,8 @@ type agent struct {
 	firstEdgeIndexes [pathCount]int
 	edges            [pathCount]bond.PortTable[*node]
 	delays           [pathCount]time.Duration
+	// onlyEdge, if set, gets all datagrams.
+	onlyEdge *node
 	// outages counts overlapping losses of all paths.
 	outages int
 }
@@ -57,7 +60,7 @@ func newAgent(c *camera) *agent {
 
 func (a *agent) getEdge(path int, port bond.PortIndex, address string) *node {
 	s := a.sim
-	if addressed := s.findAddressedNode(address); addressed != nil {
+	if addressed := cmp.Or(a.onlyEdge, s.findAddressedNode(address)); addressed != nil {
 		return addressed
 	}
 	if !s.config.IsLoadBalanced {

@@ -155,9 +155,9 @@ func (p *process) runTick() {
 		p.hub.Tick(p.getNow())
 	}
 	p.sim.control.deliverWatch(p)
-	hasLatePeer := p.tickCount%ticksPerLateCheck == 0 && slices.ContainsFunc(p.permanentLinks, func(link mesh.PeerState) bool { return link.Reachable && link.IsLate })
-	if p.isViewStale || hasLatePeer || p.tickCount%ticksPerViewUpdate == 0 {
-		p.isViewStale = hasLatePeer
+	hasOtherLateNodes := p.tickCount%ticksPerLateCheck == 0 && p.coordinator.View().HasOtherLateNodes(p.nodeStates)
+	if p.isViewStale || hasOtherLateNodes || p.tickCount%ticksPerViewUpdate == 0 {
+		p.isViewStale = false
 		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.nodeStates), Links: p.links, Health: p.health}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}

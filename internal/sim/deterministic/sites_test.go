@@ -108,6 +108,25 @@ func TestViewersAndEdgesElsewhereNeedNoWatchForATakeover(t *testing.T) {
 	requireRecovery(t, s)
 }
 
+func TestOutsideEdgeRelaysWithoutAnyVoter(t *testing.T) {
+	config := Config{Seed: *firstSeed, NodeCount: 24, SubclusterCount: 2, DomainCount: 3, CameraCount: 8}
+	s := startLiveCluster(t, config)
+	isVoter := func(n *node) bool { return n.info.Voter }
+	c := s.cameras[slices.IndexFunc(s.cameras, func(c *camera) bool { return !slices.ContainsFunc(c.getMemberNodes(), isVoter) })]
+	outside := s.filterNodes(func(n *node) bool { return !n.info.Voter && n.info.Subcluster != c.getRecord().Subcluster })
+	for _, other := range s.cameras {
+		other.agent.outages++
+		other.viewer.connectToNode(s.filterNodes(func(n *node) bool { return !n.info.Voter && n.info.Subcluster == other.getRecord().Subcluster })[0])
+	}
+	s.killNodes(s.filterNodes(isVoter), true)
+	s.runFor(3*linkIdleTimeout + time.Second)
+	c.agent.outages, c.agent.onlyEdge = 0, outside[0]
+	c.viewer.connectToNode(outside[1])
+	s.runFor(5 * time.Second)
+	assert.Less(t, c.viewer.getPictureAge(), time.Second)
+	require.NoError(t, s.err)
+}
+
 func TestCamerasLeaveASubclusterThatCannotServe(t *testing.T) {
 	for _, f := range siteFaults[4:] {
 		t.Run(f.name, func(t *testing.T) {
