@@ -44,7 +44,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		kind = mesh.KindUplink
 	}
 	handler := s.chooseHandler(e)
-	isUnfitEdge := s.isPartitioned || handler != s.self.Node && s.health.Degraded
+	isUnfitEdge := s.isPartitioned || s.isCutOffFromPair(e) || handler != s.self.Node && s.health.Degraded
 	switch {
 	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
 		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header, handler != 0 && !isUnfitEdge))

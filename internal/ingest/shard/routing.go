@@ -59,18 +59,33 @@ func (s *Shard) findReachablePeer(member mesh.Member) *mesh.PeerState {
 // observeNodes takes the nodes' states, and lists their IDs in one cache line or two for the search of each datagram.
 func (s *Shard) observeNodes() {
 	s.nodes, s.nodeIDs = s.config.Network.ListNodeStates(), s.nodeIDs[:0]
+	linkCount, lateCount := 0, 0
 	for index := range s.nodes {
-		s.nodeIDs = append(s.nodeIDs, s.nodes[index].Member.Node)
+		node := &s.nodes[index]
+		if s.nodeIDs = append(s.nodeIDs, node.Member.Node); !node.IsReported {
+			linkCount++
+		}
+		if node.IsLate {
+			lateCount++
+		}
 	}
+	s.missesMostNodes = 2*lateCount > linkCount+1
+}
+
+// isCutOffFromPair reports whether this node is probably on the smaller side of a partition that divides it from a member of e,
+// which may be nil. A whole site that is cut off keeps some peers, so isPartitioned stays false.
+func (s *Shard) isCutOffFromPair(e *entry) bool {
+	return s.missesMostNodes && e.hasOwner() && (s.isLate(e.Owner) || s.isLate(e.Replica))
+}
+
+func (s *Shard) isLate(member mesh.Member) bool {
+	peer := s.findReachablePeer(member)
+	return peer != nil && peer.IsLate
 }
 
 // isOwnerLate reports whether the owner of e, which may be nil, has missed heartbeats and is not yet suspected.
 func (s *Shard) isOwnerLate(e *entry) bool {
-	if !e.hasOwner() || e.Owner == s.self {
-		return false
-	}
-	owner := s.findReachablePeer(e.Owner)
-	return owner != nil && owner.IsLate
+	return e.hasOwner() && e.Owner != s.self && s.isLate(e.Owner)
 }
 
 // checkPair runs for each datagram of e, which may be nil. It tells the coordinator of a pair that cannot store the camera's

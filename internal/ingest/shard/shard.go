@@ -33,6 +33,8 @@ type Shard struct {
 	health        mesh.Health
 	isPartitioned bool
 	lacksQuorum   bool
+	// missesMostNodes is set while most of the linked nodes are late or unreachable.
+	missesMostNodes bool
 
 	// records holds the record of every camera of this shard, by getRecordIndex.
 	records media.CameraMap[record.Record]
