@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -12,13 +13,13 @@ import (
 const (
 	// maxRepairQueueDelay is the queue on a link between domains above which repair yields to live video.
 	maxRepairQueueDelay = 10 * time.Millisecond
-	// linkRateInterval spans two heartbeats and the longest round trip, so that each change of the rate shows before the next.
+	// linkRateInterval spans several heartbeats and the longest round trip, so that each change of the rate shows before the next.
 	linkRateInterval = 200 * time.Millisecond
 	// Repair keeps 1/minLinkRateDivisor of its configured rate, and starts at 1/initialLinkRateDivisor.
 	minLinkRateDivisor     = 256
 	initialLinkRateDivisor = 16
 	// In each interval without a queue the rate doubles or, once it has met a queue, rises by 1/linkRateGrowthDivisor.
-	linkRateGrowthDivisor = 8
+	linkRateGrowthDivisor = 16
 	linkBurstBytes        = transferBufferSize
 )
 
@@ -30,8 +31,8 @@ type linkPacer struct {
 
 	mutex      sync.Mutex
 	adjustedAt time.Time
-	// maxDelay is the longest that was seen since adjustedAt.
-	maxDelay    time.Duration
+	// minDelay is the shortest that was seen since adjustedAt. A burst of live video does not raise it, and a standing queue does.
+	minDelay    time.Duration
 	hasMetQueue bool
 }
 
@@ -44,12 +45,12 @@ func newLinkPacer(maxBytesPerSecond int64) *linkPacer {
 func (p *linkPacer) observeDelay(now time.Time, queueDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.maxDelay = max(p.maxDelay, queueDelay); now.Sub(p.adjustedAt) < linkRateInterval {
+	if p.minDelay = min(p.minDelay, queueDelay); now.Sub(p.adjustedAt) < linkRateInterval {
 		return
 	}
 	limit := p.limiter.Limit()
 	switch {
-	case p.maxDelay > maxRepairQueueDelay:
+	case p.minDelay > maxRepairQueueDelay:
 		limit, p.hasMetQueue = max(limit/2, p.maxRate/minLinkRateDivisor), true
 	case p.limiter.TokensAt(now) >= linkBurstBytes/2: // The disk or the CPU is the limit.
 	case p.hasMetQueue:
@@ -58,7 +59,7 @@ func (p *linkPacer) observeDelay(now time.Time, queueDelay time.Duration) {
 		limit = min(2*limit, p.maxRate)
 	}
 	p.limiter.SetLimitAt(now, limit)
-	p.adjustedAt, p.maxDelay = now, 0
+	p.adjustedAt, p.minDelay = now, math.MaxInt64
 }
 
 func (p *linkPacer) waitForBytes(ctx context.Context, byteCount int, getQueueDelay func() time.Duration) (err error) {
