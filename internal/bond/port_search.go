@@ -100,6 +100,9 @@ func (s *Sender) GetDataPort(id wire.PathID) (port PortIndex, isUsable bool) {
 	return p.port, !p.isStalled
 }
 
+// GetAckedSendTime returns when the path sent its newest packet that has been acknowledged.
+func (s *Sender) GetAckedSendTime(id wire.PathID) media.Instant { return s.pathsByID[id].LastSentAt }
+
 // AllocatePort returns a source port outside the rotation of the path's current port and of every port allocated before.
 func (s *Sender) AllocatePort(id wire.PathID) PortIndex {
 	p := s.pathsByID[id]
@@ -119,6 +122,12 @@ func (s *Sender) MovePort(now media.Instant, id wire.PathID, port PortIndex) {
 	p := s.pathsByID[id]
 	p.portSearch, p.lastProbeAt, p.hasMissedHandshake = portSearch{port: port}, estimate.DistantPast, false
 	s.NotePathAlive(now, id, port)
+}
+
+// HoldPort keeps a silent path from trying other ports before until.
+func (s *Sender) HoldPort(id wire.PathID, until media.Instant) {
+	p := s.pathsByID[id]
+	p.handshakeAt, p.nextRebind = max(p.handshakeAt, until.Add(-minRebindInterval)), max(p.nextRebind, until)
 }
 
 // IsPortInUse reports whether the path's data or probes leave from port.

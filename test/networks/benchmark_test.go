@@ -54,7 +54,7 @@ func (f fleet) measureVideo(b *testing.B, duration time.Duration, run func()) {
 	duration = time.Since(start)
 	b.ReportMetric(float64(8*(countBytes()-startBytes))/duration.Seconds()/1000/benchmarkVehicleCount, "modem0-kbit/s")
 	var ages, peakAges []time.Duration
-	capturedCount := 0
+	capturedCount, videoBytes := 0, 0
 	for _, v := range f.vehicles {
 		waitUntil(b, "a later frame arrives", func() bool { return len(v.listArrivals(start.Add(duration))) > 0 })
 		all, laterCount := v.listArrivals(time.Time{}), len(v.listArrivals(start.Add(duration)))
@@ -62,10 +62,12 @@ func (f fleet) measureVideo(b *testing.B, duration time.Duration, run func()) {
 		capturedCount += int(all[end].sequence-all[first-1].sequence) - 1
 		var peakAge time.Duration
 		for index := first; index < end; index++ {
+			videoBytes += all[index].size
 			ages, peakAge = append(ages, all[index].age), max(peakAge, all[index].age+all[index].capturedAt.Sub(all[index-1].capturedAt))
 		}
 		peakAges = append(peakAges, peakAge)
 	}
+	b.ReportMetric(float64(8*videoBytes)/duration.Seconds()/1000/benchmarkVehicleCount, "video-kbit/s")
 	slices.Sort(ages)
 	onTimeCount, _ := slices.BinarySearch(ages, liveDeadline)
 	b.ReportMetric(100*float64(onTimeCount)/float64(capturedCount), "%on-time")

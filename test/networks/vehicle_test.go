@@ -48,8 +48,8 @@ type cluster struct {
 // startCluster calls configure, which may be nil, for each node.
 func startCluster(t testing.TB, videoKbps int, configure func(node *config.Node)) *cluster {
 	c := &cluster{clip: filepath.Join(t.TempDir(), "clip.ts")}
-	output, err := exec.Command("ffmpeg", strings.Fields(fmt.Sprintf("-v error -f lavfi -i testsrc2=s=640x360:r=%d:d=4 -vf noise=alls=20:allf=t "+
-		"-c:v libx264 -preset ultrafast -g 60 -bf 0 -b:v %dk -maxrate %[2]dk -bufsize %dk -nal-hrd cbr %s", frameRate, videoKbps, videoKbps/2, c.clip))...).CombinedOutput()
+	output, err := exec.Command("ffmpeg", strings.Fields(fmt.Sprintf("-v error -f lavfi -i testsrc2=s=640x360:r=%d:d=10 -vf noise=alls=20:allf=t "+
+		"-c:v libx264 -preset ultrafast -g 60 -bf 0 -b:v %dk -maxrate %dk -bufsize %[3]dk %s", frameRate, videoKbps, 2*videoKbps, c.clip))...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	c.Cluster = clustertest.Start(t, localcluster.Options{Configure: func(index int, node *config.Node) {
 		port := allocatePort()
@@ -81,6 +81,7 @@ type arrival struct {
 	sequence   media.Sequence
 	capturedAt time.Time
 	age        time.Duration
+	size       int
 }
 
 func (c *cluster) addVehicle(t testing.TB) *vehicle {
@@ -111,7 +112,7 @@ func (v *vehicle) startViewer(api *client.Client) {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		capturedAt := frame.EarliestCapture.Add(frame.SourceDelay)
-		v.arrivals = append(v.arrivals, arrival{frame.Sequence, capturedAt, time.Since(capturedAt)})
+		v.arrivals = append(v.arrivals, arrival{frame.Sequence, capturedAt, time.Since(capturedAt), len(frame.Payload)})
 	})
 }
 

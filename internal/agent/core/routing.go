@@ -54,16 +54,18 @@ func (c *Core) GetRoute(path int) *route.Route { return c.paths[path].anchor.rou
 
 // SendDatagrams runs due timers and passes every datagram that is due to the route.Bind of its path.
 func (c *Core) SendDatagrams(now media.Instant, buffer []byte) {
-	for path := range c.paths {
-		c.advanceRouteSearch(now, path, buffer)
-	}
-	for datagram, ok := c.NextDatagram(now, buffer); ok; datagram, ok = c.NextDatagram(now, buffer) {
-		if datagram.Route != nil {
-			c.paths[datagram.Path].routing.bind.Send(datagram.Port, datagram.Route, datagram.Payload)
+	for isDue := true; isDue; isDue = c.getRoutingDeadline() <= now {
+		for path := range c.paths {
+			c.advanceRouteSearch(now, path, buffer)
 		}
-	}
-	for path := range c.paths {
-		c.observePath(now, path)
+		for datagram, ok := c.NextDatagram(now, buffer); ok; datagram, ok = c.NextDatagram(now, buffer) {
+			if datagram.Route != nil {
+				c.paths[datagram.Path].routing.bind.Send(datagram.Port, datagram.Route, datagram.Payload)
+			}
+		}
+		for path := range c.paths {
+			c.observePath(now, path)
+		}
 	}
 }
 
@@ -92,7 +94,11 @@ func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
 	}
 	p, id := &c.paths[path], wire.PathID(path)
 	r, search := p.routing, p.routing.search
-	if p.ports.CloseExpired(now); search.EndSearch(now) {
+	provenUntil := now // Without a session, a path that is not silent has had an authenticated answer.
+	if c.session != nil {
+		provenUntil = c.sender.GetAckedSendTime(id)
+	}
+	if p.ports.CloseExpired(now); search.EndSearch(provenUntil) {
 		c.closeUnusedConnections(path)
 	}
 	if isRoundDue := search.IsRoundDue(now); isRoundDue || r.needsRoutes {
@@ -101,7 +107,7 @@ func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
 			search.StartRound(now)
 		}
 	}
-	for queried, nonce := search.TakeQuery(); queried != nil; queried, nonce = search.TakeQuery() {
+	for queried, nonce := search.TakeQuery(now); queried != nil; queried, nonce = search.TakeQuery(now) {
 		port := queryPort
 		if queried.Class.IsTLS() {
 			port = c.findOrOpenPort(now, path, queried)
@@ -111,7 +117,7 @@ func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
 		c.report.countSent(Datagram{Path: path, Port: port, Address: queried.Node, Route: queried, Payload: query})
 		r.bind.Send(port, queried, query)
 	}
-	selected := search.TakeSelection(now, func(candidate *route.Route) bool {
+	selected, heldUntil := search.TakeSelection(now, func(candidate *route.Route) bool {
 		_, isFound := p.ports.FindPort(func(open *sourcePort) bool { return open.hasRoute(candidate) && c.sender.IsPortInUse(id, open.index) })
 		return isFound
 	})
@@ -119,8 +125,9 @@ func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
 	case selected == nil:
 	case search.IsSilent():
 		c.sender.MovePort(now, id, c.findOrOpenPort(now, path, selected))
-		p.helloDue, p.rebindInterval = true, max(p.rebindInterval, 2*minRebindInterval)
-		p.restartRebindTimer(now)
+		c.sender.HoldPort(id, heldUntil)
+		p.helloDue = true
+		p.restartRebindTimer(heldUntil)
 	default:
 		c.sender.TryPort(id, c.findOrOpenPort(now, path, selected))
 	}

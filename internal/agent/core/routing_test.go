@@ -28,7 +28,10 @@ type testBind struct {
 	fixture *fixture
 	passes  func(*route.Route) bool
 	// usableAt has the open ports, each with the time from which it can send.
-	usableAt                                  map[bond.PortIndex]media.Instant
+	usableAt map[bond.PortIndex]media.Instant
+	// udpFlowLimit, if not zero, is the number of datagrams that pass from each UDP port. sentCounts counts them.
+	udpFlowLimit                              int
+	sentCounts                                map[bond.PortIndex]int
 	maxOpenCount, connectionCount, queryCount int
 }
 
@@ -36,7 +39,7 @@ type testBind struct {
 func (f *fixture) startRoutedRun(passes func(*route.Route) bool) *testBind {
 	f.delays = f.delays[:1]
 	f.startRun()
-	f.bind = &testBind{fixture: f, passes: passes, usableAt: map[bond.PortIndex]media.Instant{}}
+	f.bind = &testBind{fixture: f, passes: passes, usableAt: map[bond.PortIndex]media.Instant{}, sentCounts: map[bond.PortIndex]int{}}
 	f.core.SetBind(f.now, 0, f.bind)
 	return f.bind
 }
@@ -64,14 +67,20 @@ func (b *testBind) Send(port bond.PortIndex, via *route.Route, payload []byte) {
 	if header, _ := wire.ParseHeader(payload); header.Type == wire.TypeRouteQuery {
 		b.queryCount++
 	}
-	if b.passes(via) && !f.isOffline {
+	b.sentCounts[port]++
+	isFlowBlocked := b.udpFlowLimit > 0 && !via.Class.IsTLS() && b.sentCounts[port] > b.udpFlowLimit
+	if b.passes(via) && !f.isOffline && !isFlowBlocked {
 		f.sendDatagram(true, 0, port, bytes.Clone(payload))
 		f.flights[len(f.flights)-1].arrivesAt = max(f.now, b.usableAt[port]).Add(f.delays[0])
 	}
 }
 
-func (b *testBind) ClosePort(port bond.PortIndex) { delete(b.usableAt, port) }
-func (*testBind) KeepRoute(*route.Route)          {}
+func (b *testBind) ClosePort(port bond.PortIndex) {
+	delete(b.usableAt, port)
+	delete(b.sentCounts, port)
+}
+
+func (*testBind) KeepRoute(*route.Route) {}
 
 func passAll(*route.Route) bool       { return true }
 func passTLS(via *route.Route) bool   { return via.Class.IsTLS() }
@@ -90,7 +99,7 @@ func TestSilentPathFindsWhicheverRouteWorks(t *testing.T) {
 			for range 6 {
 				working, timeout := routes[random.IntN(len(routes))], 1500*time.Millisecond
 				if bind.passes = func(via *route.Route) bool { return *via == working }; working.Class.IsTLS() {
-					timeout = 3 * time.Second
+					timeout = 10 * time.Second // Only some of the connections are tried at a time.
 				}
 				f.advanceUntil(timeout, f.isRouteWorking)
 				f.advanceTime(2 * time.Second)
@@ -215,4 +224,43 @@ func TestIdleCameraSearchesRarelyUntilAViewerComes(t *testing.T) {
 	f.setDemand(media.DemandWatched)
 	f.advanceUntil(500*time.Millisecond, f.isLive)
 	f.advanceUntil(4*time.Second, func() bool { return f.core.GetRoute(0).GetTransport() == wire.TransportUDP })
+}
+
+func TestFirewallThatPassesTheFirstPacketsOfEachFlowLeadsToTLS(t *testing.T) {
+	for _, delay := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
+		for _, demand := range []media.Demand{0, media.DemandWatched} {
+			for _, limit := range []int{4, 8, 20} {
+				t.Run(fmt.Sprint(delay, " demand ", demand, " limit ", limit), func(t *testing.T) {
+					f := newFixture(t)
+					f.delays[0], f.owner.Demand = delay, demand
+					f.startRoutedRun(passAll).udpFlowLimit = limit
+					f.advanceUntil(25*time.Second, func() bool { return f.core.GetRoute(0).GetTransport() == wire.TransportTLS })
+					f.advanceTime(2 * time.Minute)
+					assert.Less(t, f.core.PendingFrames(), 25*gopLength)
+				})
+			}
+		}
+	}
+}
+
+func TestBlockedUDPLeadsToOneConnectionAtAnyRoundTrip(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+		for _, hasSession := range []bool{false, true} {
+			t.Run(fmt.Sprint(delay, " session ", hasSession), func(t *testing.T) {
+				f := newFixture(t)
+				f.delays[0] = delay
+				bind := f.startRoutedRun(passAll)
+				if hasSession {
+					f.advanceTime(10 * time.Second)
+				}
+				bind.passes = passTLS
+				// After the silence come the connection, the query, and a probe or a handshake.
+				f.advanceUntil(1400*time.Millisecond+8*2*delay, f.isRouteWorking)
+				f.advanceTime(30 * time.Second)
+				assert.True(t, f.isRouteWorking())
+				assert.Len(t, bind.usableAt, 2, "one connection and the port for queries")
+				assert.LessOrEqual(t, bind.connectionCount, max(6, int(delay/(50*time.Millisecond))))
+			})
+		}
+	}
 }

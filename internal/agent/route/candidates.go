@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -16,6 +17,10 @@ type candidate struct {
 	// queriedRound and answeredRound are the rounds of its latest query and reply, or zero.
 	queriedRound, answeredRound int
 	answeredAt                  media.Instant
+	// isPending says that no reply has come since the query at pendingSince. replyDelay is how long the latest reply took.
+	isPending    bool
+	pendingSince media.Instant
+	replyDelay   time.Duration
 	// isUnfit says that the node could not serve the camera at its latest reply.
 	isUnfit bool
 	// selectedCount is how many ports have got it since the path last confirmed a route.
@@ -49,21 +54,30 @@ func findCandidate(candidates []*candidate, route *Route) *candidate {
 	return nil
 }
 
-// scheduleQueries makes up to count of the candidates in the classes [first, end) due, those that have waited longest first.
-func (s *Search) scheduleQueries(first, end Class, count int) {
+// scheduleQueries makes up to count of the candidates in the classes [first, end) due: those that are still connecting,
+// and then those that have waited longest.
+func (s *Search) scheduleQueries(now media.Instant, first, end Class, count int) {
 	eligible := slices.DeleteFunc(slices.Clone(s.candidates), func(c *candidate) bool { return c.route.Class < first || c.route.Class >= end })
-	slices.SortStableFunc(eligible, func(a, b *candidate) int { return cmp.Compare(a.queriedRound, b.queriedRound) })
+	slices.SortStableFunc(eligible, func(a, b *candidate) int {
+		return cmp.Or(countTrue(b.isConnecting(now))-countTrue(a.isConnecting(now)), cmp.Compare(a.queriedRound, b.queriedRound))
+	})
 	for _, c := range eligible[:min(count, len(eligible))] {
 		c.isDue, s.hasDueQuery = true, true
 	}
 }
 
+func (c *candidate) isConnecting(now media.Instant) bool {
+	return c.route.Class.IsTLS() && c.isPending && now.Sub(c.pendingSince) < connectionTimeout
+}
+
 // TakeQuery returns a route on which to send a query with nonce now, or nil.
-func (s *Search) TakeQuery() (route *Route, nonce uint32) {
+func (s *Search) TakeQuery(now media.Instant) (route *Route, nonce uint32) {
 	if s.hasDueQuery {
 		for _, c := range s.candidates {
 			if c.isDue {
-				c.isDue, c.queriedRound = false, s.round
+				if c.isDue, c.queriedRound = false, s.round; !c.isConnecting(now) {
+					c.isPending, c.pendingSince = true, now
+				}
 				return c.route, c.nonce
 			}
 		}

@@ -18,14 +18,16 @@ const (
 	// A round has at most this many queries over UDP, and this many connections of each TLS class.
 	maxUDPQueries = 32
 	maxTLSQueries = 3
+	// connectionTimeout is how long a connection counts against maxTLSQueries before another candidate replaces it.
+	connectionTimeout = 5 * time.Second
 	// selectionDelay lets the other replies of a round arrive after the first.
 	selectionDelay = 50 * time.Millisecond
-	// replyLifetime is how long a reply is a reason to move the path.
+	// replyLifetime is how long a reply is a reason to move the path, beyond the time that it took.
 	replyLifetime = time.Second
 
 	// fallbackDelay is the silence, without a reply over UDP, after which TLS is tried.
 	fallbackDelay = time.Second
-	// settleTime is how long a path must work for its search to end.
+	// A search ends when a packet is acknowledged that was sent settleTime after the path last began to work.
 	settleTime = time.Second
 
 	// A class that answers queries, but in which the path does not settle, is skipped after a timeout: a firewall may pass
@@ -67,7 +69,8 @@ type Search struct {
 	roundAt media.Instant
 	// unansweredRoundCount is the number of rounds that the search has started since the last reply over UDP.
 	unansweredRoundCount int
-	selectAt             media.Instant
+	// A reply makes a selection due at selectAt, but not before the previous selection has had time to work.
+	selectAt, heldUntil media.Instant
 
 	// The classes below minClass rank last, until skipClassAt.
 	minClass     Class
@@ -123,9 +126,10 @@ func (s *Search) ConfirmRoute(now media.Instant, route *Route) {
 	}
 }
 
-// EndSearch reports, once, that the path has worked for settleTime. The connections that it does not use can then close.
-func (s *Search) EndSearch(now media.Instant) bool {
-	if !s.isSearching || s.isSilent || now.Sub(s.changedAt) < settleTime {
+// EndSearch takes the time at which the path sent its newest acknowledged packet. It reports, once, that the path has
+// worked for settleTime. The connections that the path does not use can then close.
+func (s *Search) EndSearch(provenUntil media.Instant) bool {
+	if !s.isSearching || s.isSilent || provenUntil < s.changedAt.Add(settleTime) {
 		return false
 	}
 	s.isSearching = false
@@ -157,7 +161,7 @@ func (s *Search) IsRoundDue(now media.Instant) bool { return now >= s.findRoundT
 func (s *Search) StartRound(now media.Instant) {
 	if s.round, s.roundAt = s.round+1, now; !s.isSilent {
 		s.nextUpgradeAt = now.Add(upgradeInterval)
-		s.scheduleQueries(ClassUDP, s.confirmedClass, upgradeQueryCount)
+		s.scheduleQueries(now, ClassUDP, s.confirmedClass, upgradeQueryCount)
 		return
 	}
 	if s.unansweredRoundCount++; s.isUDPSilent(now) || s.isClusterUnfit() {
@@ -165,10 +169,10 @@ func (s *Search) StartRound(now media.Instant) {
 	} else if now >= s.skipClassAt {
 		s.skipClass(now)
 	}
-	s.scheduleQueries(ClassUDP, ClassTLS, maxUDPQueries)
+	s.scheduleQueries(now, ClassUDP, ClassTLS, maxUDPQueries)
 	if s.needsTLS(now) {
-		s.scheduleQueries(ClassTLS, ClassProxy, maxTLSQueries)
-		s.scheduleQueries(ClassProxy, classCount, maxTLSQueries)
+		s.scheduleQueries(now, ClassTLS, ClassProxy, maxTLSQueries)
+		s.scheduleQueries(now, ClassProxy, classCount, maxTLSQueries)
 	}
 }
 
@@ -203,9 +207,11 @@ func (s *Search) HandleReply(now media.Instant, nonce uint32, canServe bool) *Ro
 	for _, c := range s.candidates {
 		if c.nonce == nonce && c.queriedRound > 0 {
 			isFirst := c.answeredRound == 0
-			c.isUnfit = !canServe
+			if c.isUnfit = !canServe; c.isPending {
+				c.isPending, c.replyDelay = false, now.Sub(c.pendingSince)
+			}
 			s.recordAnswer(now, c)
-			if s.selectAt = min(s.selectAt, now.Add(selectionDelay)); isFirst {
+			if s.selectAt = min(s.selectAt, max(now.Add(selectionDelay), s.heldUntil)); isFirst {
 				return c.route
 			}
 		}
@@ -226,30 +232,32 @@ func (s *Search) recordAnswer(now media.Instant, c *candidate) {
 	}
 }
 
-// TakeSelection returns the route to which the path should move, or nil. isInUse reports whether the path already sends on a route.
-func (s *Search) TakeSelection(now media.Instant, isInUse func(*Route) bool) *Route {
+// TakeSelection returns the route to which the path should move, or nil, and until when to try only that. isInUse reports whether the path already sends on a route.
+func (s *Search) TakeSelection(now media.Instant, isInUse func(*Route) bool) (_ *Route, heldUntil media.Instant) {
 	if now < s.selectAt || !s.isSilent && s.isSearching {
-		return nil
+		return nil, 0
 	}
 	s.selectAt = media.Never
 	best := s.findBest(func(c *candidate) bool { return s.isSelectable(now, c) }, func(c *candidate) rank {
 		return rank{countTrue(c.route.Class < s.minClass), int(c.route.Class), countTrue(c.isUnfit), countTrue(!isInUse(c.route)), c.selectedCount}
 	})
 	if best == nil {
-		return nil
+		return nil, 0
 	}
 	if s.isSilent {
 		s.preferred = *best.route
 	}
 	if isInUse(best.route) {
-		return nil
+		return nil, 0
 	}
-	return best.markSelected()
+	s.heldUntil = now.Add(best.replyDelay * 3 / 2)
+	s.skipClassAt = max(s.skipClassAt, s.heldUntil.Add(settleTime))
+	return best.markSelected(), s.heldUntil
 }
 
 func (s *Search) isSelectable(now media.Instant, c *candidate) bool {
 	switch class := c.route.Class; {
-	case c.answeredRound == 0 || now.Sub(c.answeredAt) > replyLifetime:
+	case c.answeredRound == 0 || now.Sub(c.answeredAt) > replyLifetime+c.replyDelay:
 		return false
 	case !s.isSilent:
 		return class < s.confirmedClass
@@ -258,10 +266,10 @@ func (s *Search) isSelectable(now media.Instant, c *candidate) bool {
 	}
 }
 
-// Deadline returns when EndSearch, IsRoundDue or TakeSelection next has a result.
+// Deadline returns when IsRoundDue or TakeSelection next has a result.
 func (s *Search) Deadline() media.Instant {
 	if s.isSearching && !s.isSilent {
-		return s.changedAt.Add(settleTime)
+		return media.Never
 	}
 	return min(s.findRoundTime(), s.selectAt)
 }
