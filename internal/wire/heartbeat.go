@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the period of an idle agent's messages.
+	// HeartbeatInterval is the period of an idle agent's messages. They are never twice as far apart.
 	HeartbeatInterval = time.Second
 	// IdleStatusInterval is the longest time between two statuses of an idle agent.
 	IdleStatusInterval = 20 * time.Second

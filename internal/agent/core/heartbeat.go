@@ -12,6 +12,8 @@ const (
 	// A heartbeat is sent up to heartbeatTolerance early for a new GPS fix, and waits up to twice that long for one. Heartbeats
 	// thus lock onto the receiver's cycle, and the position that they carry is new.
 	heartbeatTolerance = 100 * time.Millisecond
+	// tlsHeartbeatInterval makes up for the headers and acks of TCP and TLS, which double the cost of a heartbeat.
+	tlsHeartbeatInterval = 3 * wire.HeartbeatInterval / 2
 	// staleCaptureSeconds is the AgentStatus.CaptureAgeSeconds from which an idle agent reports at once that it has no video.
 	staleCaptureSeconds = 3
 )
@@ -74,14 +76,23 @@ func (c *Core) isStatusDue(now media.Instant) bool {
 // scheduleNextStatus follows each status or heartbeat.
 func (c *Core) scheduleNextStatus(now media.Instant) {
 	c.heartbeat.messageAt, c.nextStatusAt = now, now.Add(statusInterval)
-	if c.sender.IsIdle() && c.report.position.Payload != nil {
+	switch {
+	case !c.sender.IsIdle():
+	case c.isPrimaryPathTLS():
+		c.nextStatusAt = now.Add(tlsHeartbeatInterval)
+	case c.report.position.Payload != nil:
 		c.nextStatusAt = now.Add(wire.HeartbeatInterval + 2*heartbeatTolerance)
 	}
 }
 
+func (c *Core) isPrimaryPathTLS() bool {
+	path, _ := c.sender.GetPrimaryPath()
+	return c.GetRoute(int(path)).GetTransport() == wire.TransportTLS
+}
+
 // alignHeartbeat follows each new GPS fix.
 func (c *Core) alignHeartbeat(now media.Instant) {
-	if c.sender.IsIdle() && now.Sub(c.heartbeat.messageAt) >= wire.HeartbeatInterval-heartbeatTolerance {
+	if c.sender.IsIdle() && !c.isPrimaryPathTLS() && now.Sub(c.heartbeat.messageAt) >= wire.HeartbeatInterval-heartbeatTolerance {
 		c.nextStatusAt = min(c.nextStatusAt, now)
 	}
 }
@@ -110,7 +121,7 @@ func (c *Core) buildReplicaKeepalive(now media.Instant, buffer []byte) (Datagram
 	h, addresses := &c.heartbeat, c.spool.Metadata().Addresses
 	path, isUsable := c.sender.GetPrimaryPath()
 	// Over TLS a second connection would cost more than the heartbeats.
-	if !isUsable || len(addresses) < 2 || c.GetRoute(int(path)).GetTransport() == wire.TransportTLS {
+	if !isUsable || len(addresses) < 2 || c.isPrimaryPathTLS() {
 		return Datagram{}, false
 	}
 	target := keepaliveTarget{path, addresses[1], c.session.ID()}
