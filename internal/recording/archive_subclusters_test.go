@@ -3,14 +3,12 @@ package recording
 import (
 	"crypto/rand"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive"
-	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
@@ -59,14 +57,7 @@ func TestOneSubclusterIndexesAndDeletesTheObjectsOfEachCamera(t *testing.T) {
 		c.requireArchivedFootage(index)
 		require.Zero(t, c.nodes[index].Status().UnavailableBytes)
 	}
-	countObjects := func() (count int64) {
-		for entry := range shared.List(t.Context(), bucket.Query{}) {
-			if strings.Contains(entry.Key, "/objects/") {
-				count++
-			}
-		}
-		return count
-	}
+	countObjects := func() int64 { return int64(len(shared.ListKeys("/objects/"))) }
 
 	require.NoError(t, c.nodes[0].CompareArchive(t.Context()))
 	requestedAt := c.nodes[0].getClusterTime()

@@ -56,6 +56,10 @@ func (unrestoredOrigins) NewOriginOps([]control.Op, map[string]control.Revision)
 // enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.
 func (c *testCluster) enableArchive(shared bucket.Bucket, indexes ...int) {
 	c.config.Archive = ArchiveConfig{ObjectDuration: cmp.Or(c.config.Archive.ObjectDuration, time.Second), LocalRetention: time.Nanosecond}
+	if len(indexes) < len(c.nodes) {
+		// Repair copies at once what a stopped node has never listed, and a node without the bucket would keep that copy.
+		c.waitForStatus(func(Status) bool { return true })
+	}
 	for _, index := range indexes {
 		c.stopNode(index)
 		c.nodes[index].bucket = shared

@@ -144,7 +144,9 @@ func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (
 	changes, archiveErr := s.fetchArchiveChanges(ctx, s.getArchiveRevision(), archive.Cursor{})
 	archived := cameraSet{}
 	for _, camera := range changes.Indexed {
-		archived[camera], stored[camera] = struct{}{}, stored[camera]
+		if archived[camera] = struct{}{}; stored[camera] == nil {
+			stored[camera] = store.SpanSet{}
+		}
 	}
 	for horizon := minDeletionHorizon; ; horizon += min(horizon, request.MaxHorizon-horizon) {
 		for camera, spans := range stored {

@@ -122,8 +122,9 @@ func (c dividedCluster) recordFrames(frames []media.Frame, owner, replica int) {
 	c.storeFrames(frames, owner, replica)
 }
 
-func (c dividedCluster) getRecord(camera media.CameraID) *record.Record {
-	registration, _ := c.records.findCamera(camera)
+// getRecord returns that of camera 1.
+func (c dividedCluster) getRecord() *record.Record {
+	registration, _ := c.records.findCamera(1)
 	return registration.Record
 }
 

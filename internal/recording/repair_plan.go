@@ -122,7 +122,7 @@ func (r *repairer) planPass(ctx context.Context, toCopy, toSpread store.Inventor
 		}
 	}
 	policy, holds := s.buildPolicy(), s.holds.getTimesByCamera()
-	for level, inventory := range map[urgency]store.Inventory{urgencyCopy: toCopy, urgencySpread: toSpread} {
+	addCameras := func(inventory store.Inventory, level, heldLevel urgency) {
 		for camera, spans := range inventory {
 			expiry := policy(camera)
 			expiry.Estimates = slices.Concat(s.config.Store.SummarizeCamera(camera).Estimates, listEstimates(nodes, camera))
@@ -134,10 +134,12 @@ func (r *repairer) planPass(ctx context.Context, toCopy, toSpread store.Inventor
 			spans, expiry = removeExpired(spans, expiry), addDeletionMargin(expiry)
 			// A policy that deletes nothing has no holds.
 			held := selectHeld(spans, store.Expiry{Holds: slices.Concat(holds[camera], expiry.Holds), Estimates: expiry.Estimates})
-			addTasks(camera, held, expiry, level+1)
+			addTasks(camera, held, expiry, heldLevel)
 			addTasks(camera, spans.Remove(held...), expiry, level)
 		}
 	}
+	addCameras(toCopy, urgencyCopy, urgencyCopyHeld)
+	addCameras(toSpread, urgencySpread, urgencySpreadHeld)
 	slices.SortFunc(plan.tasks, compareByUrgency)
 	return plan
 }
