@@ -121,3 +121,13 @@ func TestOutageIsNotLossWhenTheFirstAckRepeatsEarlierArrivals(t *testing.T) {
 		assert.Less(t, stats.Loss, 0.1)
 	}
 }
+
+func TestFullPortTableClosesTheLeastRecentlyUsedPort(t *testing.T) {
+	var closed []PortIndex
+	table := PortTable[PortIndex]{OnClose: func(port PortIndex) { closed = append(closed, port) }}
+	for port := range PortIndex(MaxOpenPorts + 2) {
+		table.SelectPort(0, 0)
+		*table.SelectPort(0, port) = port
+	}
+	assert.Equal(t, []PortIndex{1, 2}, closed)
+}

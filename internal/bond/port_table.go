@@ -11,9 +11,10 @@ import (
 // the round-trip time at which a path can find a port.
 const OldPortLifetime = 20 * time.Second
 
-// MaxOpenPorts limits a path's open source ports. Beyond it the least recently used one closes. A search that has
-// backed off replaces a port every 3 to 5 s, so the limit shortens OldPortLifetime only in a stall's first seconds.
-const MaxOpenPorts = 2 * searchPortCount
+// MaxOpenPorts limits a path's open source ports: those of a search's rotation, as many that it has left, and four for the
+// queries of a route search. Beyond it the least recently used one closes. A search that has backed off replaces a port
+// every 3 to 5 s, so the limit shortens OldPortLifetime only in a stall's first seconds.
+const MaxOpenPorts = 2*searchPortCount + 4
 
 // PortIndex names one of a path's source ports. Each port may reach another edge node.
 type PortIndex uint32

@@ -126,13 +126,17 @@ func TestAgentFindsTheOneRouteThatWorks(t *testing.T) {
 			modem.setFilter(func(p packet) bool {
 				mutex.Lock()
 				defer mutex.Unlock()
-				sourcePorts[p.vehiclePort] = true
+				if p.serverPort != dnsPort {
+					sourcePorts[p.vehiclePort] = true
+				}
 				return p.serverPort != dnsPort
 			})
 			v.waitForStatus("the status names the cause", func(status control.Status) bool { return strings.Contains(status.SendErrors["wwan0"], "timeout") })
-			mutex.Lock()
-			defer mutex.Unlock()
-			require.Greater(t, len(sourcePorts), bond.MaxOpenPorts)
+			waitUntil(t, "the agent has tried more ports than it may keep", func() bool {
+				mutex.Lock()
+				defer mutex.Unlock()
+				return len(sourcePorts) > bond.MaxOpenPorts
+			})
 			assert.LessOrEqual(t, v.countSockets("--tcp", "--udp", "state", "all", "exclude", "time-wait", "dport != :53"), bond.MaxOpenPorts)
 		},
 	})
