@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unicode"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -187,12 +188,15 @@ func (c *searchCursor) scanKeys(database *database, limit int) error {
 	return database.scanRange(c.lower, c.upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
 		iterator.Last()
 		for keyCount := 1; iterator.Valid(); keyCount++ {
-			event, isMatch, err := c.testEntry(db, iterator.Key()[len(c.prefix):], iterator.Value())
-			if err != nil {
-				return err
-			}
-			if isMatch {
-				c.matches = append(c.matches, event)
+			// Most of the cost of a scan is the decoding that this test avoids.
+			if value := iterator.Value(); len(value) == 0 || c.encodedText == nil || c.mayContainText(value) {
+				event, isMatch, err := c.testEntry(db, iterator.Key()[len(c.prefix):], value)
+				if err != nil {
+					return err
+				}
+				if isMatch {
+					c.matches = append(c.matches, event)
+				}
 			}
 			if keyCount == keysPerScan || len(c.matches) == limit {
 				c.upper = slices.Clone(iterator.Key())
@@ -207,12 +211,9 @@ func (c *searchCursor) scanKeys(database *database, limit int) error {
 
 // testEntry loads and tests one event. value is empty in a secondary index.
 func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, isMatch bool, err error) {
-	switch {
-	case len(value) == 0:
+	if len(value) == 0 {
 		event, err = readEvent(db, id)
-	case c.encodedText != nil && textmatch.IsASCII(value) && !c.mayContainText(value):
-		return Event{}, false, nil // Most of the cost of a scan is the decoding that this avoids.
-	default:
+	} else {
 		err = json.Unmarshal(value, &event)
 	}
 	if err != nil || !c.selectCamera(&event) || !c.matchesEvent(&event, c.phrase) {
@@ -228,18 +229,25 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	return event, event.latestEnd() >= c.Period.Start && (event.IsUnfinished || !c.IsUnfinished), err
 }
 
-// mayContainText reports whether encodedText occurs in an ASCII value, in lower case and without hyphens.
+// foldedBytes maps each ASCII byte to its lower case.
+var foldedBytes = func() (table [256]byte) {
+	for character := range table {
+		table[character] = byte(unicode.ToLower(rune(character & unicode.MaxASCII)))
+	}
+	return table
+}()
+
+// mayContainText is false only if value is ASCII and lacks encodedText, in lower case and without hyphens.
 func (c *searchCursor) mayContainText(value []byte) bool {
-	c.buffer = c.buffer[:0]
+	c.buffer = slices.Grow(c.buffer[:0], len(value))
+	folded, length, usedBits := c.buffer[:len(value)], 0, byte(0)
 	for _, character := range value {
-		if 'A' <= character && character <= 'Z' {
-			character += 'a' - 'A'
-		}
-		if character != '-' {
-			c.buffer = append(c.buffer, character)
+		folded[length] = foldedBytes[character]
+		if usedBits |= character; character != '-' {
+			length++
 		}
 	}
-	return bytes.Contains(c.buffer, c.encodedText)
+	return usedBits > unicode.MaxASCII || bytes.Contains(folded[:length], c.encodedText)
 }
 
 // selectCamera replaces event.Cameras by the one that q selects. It returns false if q selects none of them.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/wait"
@@ -81,7 +82,8 @@ func (l *selector) chooseMembers(ctx context.Context, current *membership) []mes
 	input := planInput{nodes: current.nodes, current: current.members, maxMoves: 1, isUsable: func(node mesh.NodeID) bool {
 		since, isAbsent := l.absentSince[node]
 		if slices.Contains(current.members, node) {
-			return !isAbsent || now.Sub(since) < l.delay
+			isLeaving := slices.ContainsFunc(current.nodes, func(info control.NodeInfo) bool { return info.ID == node && info.Draining })
+			return !isAbsent || (now.Sub(since) < l.delay && !isLeaving)
 		}
 		return !isAbsent && now.After(l.usableFrom[node])
 	}}

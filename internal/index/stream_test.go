@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/index"
@@ -284,4 +285,14 @@ func TestSlowIndexNodesCauseNoFurtherTraffic(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAbsentIndexNodeIsReplacedAtOnceWhenItIsDrained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, "abcc")
+		n.stopNode(3)
+		n.store.PutNode(control.NodeInfo{ID: 3, FailureDomain: "c", Draining: true})
+		advanceTime(replacementDelay / 3)
+		require.Equal(t, []mesh.NodeID{1, 2, 4}, n.getNode(1).service.ListIndexNodes())
+	})
 }
