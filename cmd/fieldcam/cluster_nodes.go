@@ -36,6 +36,9 @@ func newDrainCommand() *cobra.Command {
 		if err := setDraining(in.ctx, name, !cancel); err != nil || cancel {
 			return in.printConfirmation(err, "%s is back in service.", name)
 		}
+		if isDomain {
+			return in.printConfirmation(in.waitUntilDrained(name, isDrained), "All nodes of %s are drained, and `fieldcam node remove NODE` can remove each.", name)
+		}
 		return in.printConfirmation(in.waitUntilDrained(name, isDrained), "%s is drained and can be removed.", name)
 	})
 	command.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")

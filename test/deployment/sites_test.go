@@ -49,7 +49,7 @@ func TestOneCommandDrainsASiteAndAnotherReturnsIt(t *testing.T) {
 	require.Contains(t, output, `failure domain "south": no such node`)
 	output, err = runDrain("West")
 	require.NoError(t, err, output)
-	require.Contains(t, output, "West is drained and can be removed.")
+	require.Contains(t, output, "All nodes of West are drained")
 	status, err := cluster.Client().GetStatus(t.Context())
 	require.NoError(t, err)
 	for _, node := range status.Nodes {

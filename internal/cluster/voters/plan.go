@@ -185,8 +185,10 @@ func (s LeaderState) rankNode(node control.NodeInfo, domainCounts map[string]int
 	member, isMember := s.findMember(node.ID)
 	_, answered := s.Statuses[node.ID]
 	isVoter := isMember && !member.Learner
+	// A domain that only votes gets a further vote last, so that it holds no majority over the nodes that serve.
+	isServingDomain := slices.ContainsFunc(s.Nodes, func(other control.NodeInfo) bool { return other.IsServing() && other.GetDomain() == node.GetDomain() })
 	return []int{
-		domainCounts[node.FailureDomain], rankTrueFirst(node.VoterOnly),
+		domainCounts[node.FailureDomain], rankTrueFirst(isServingDomain || domainCounts[node.FailureDomain] == 0), rankTrueFirst(node.VoterOnly),
 		rankTrueFirst(isVoter), rankTrueFirst(isMember), rankTrueFirst(answered), int(node.ID),
 	}
 }

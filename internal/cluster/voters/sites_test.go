@@ -33,6 +33,12 @@ func TestSixVotersNeedThreeDomainsWithTwoNodes(t *testing.T) {
 	}
 }
 
+func TestWitnessesHoldNoMajority(t *testing.T) {
+	s := newLeaderState(splitDomains("aaww")...)
+	s.Nodes[2].VoterOnly, s.Nodes[3].VoterOnly = true, true
+	assert.Equal(t, "aaw", s.applyAndListDomains(t))
+}
+
 func TestVotersOfALostSiteAreReplacedByAnOddNumberAndReturn(t *testing.T) {
 	s := newLeaderState(splitDomains("aaabbbccc")...)
 	s.applyAllSteps(t)
