@@ -21,7 +21,13 @@ func (s *Service) buildTopology(nodes []control.NodeInfo) controller.Topology {
 	local := control.FilterSubcluster(nodes, findSubcluster(nodes, mesh.NodeID(s.self)))
 	first := slices.IndexFunc(local, func(node control.NodeInfo) bool { return s.config.Mesh.IsReachable(node.ID) })
 	isDelegate := len(local) < len(nodes) && first >= 0 && controller.NodeID(local[first].ID) == s.self
-	return controller.Topology{Sites: findSites(nodes), IsDelegate: isDelegate}
+	topology := controller.Topology{Sites: findSites(nodes), Congestion: map[controller.NodeID]controller.Congestion{}, IsDelegate: isDelegate}
+	if len(topology.Sites) > 0 {
+		for node, congestion := range s.config.Mesh.MeasureCongestion() {
+			topology.Congestion[controller.NodeID(node)] = controller.Congestion(congestion)
+		}
+	}
+	return topology
 }
 
 // findSites leaves out a domain with one node and a site with no other, whose scopes would repeat those of the node and of everything.

@@ -140,17 +140,3 @@ func (m *Mesh) markDegraded(states []PeerState) {
 		m.config.Logger.Warn("the set of degraded nodes changed", "degraded", degraded)
 	}
 }
-
-// GetQueueDelay returns by how much the current heartbeat round trip with node exceeds the shortest, or 0 with no link.
-func (m *Mesh) GetQueueDelay(node NodeID) time.Duration {
-	p := m.getPeer(node)
-	if p == nil {
-		return 0
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.detector.clock == nil {
-		return 0
-	}
-	return max(p.detector.estimateNetworkRoundTrip()-p.detector.getBaseRoundTrip(), 0)
-}

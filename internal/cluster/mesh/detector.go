@@ -16,6 +16,8 @@ const (
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
 	reconnectAfterTicks = 40
+	// maxQueuedRoundTrip limits the round trip over a congested link between sites that the suspicion follows.
+	maxQueuedRoundTrip = 500 * time.Millisecond
 )
 
 // Detector is the failure detector for one peer. It is a state machine, which the deterministic simulation runs too.
@@ -30,6 +32,8 @@ type Detector struct {
 	// leastRoundTrip is the shortest one with this process. It is valid while clock is not nil.
 	leastRoundTrip time.Duration
 	clock          *peerClock
+	// isInOtherDomain is that of the peerRole.
+	isInOtherDomain bool
 }
 
 // NewDetector returns a Detector that suspects node.
@@ -37,10 +41,16 @@ func NewDetector(node NodeID) Detector {
 	return Detector{member: Member{Node: node}, silentTicks: suspectAfterTicks + 1}
 }
 
+func (d *Detector) reset() {
+	isInOtherDomain := d.isInOtherDomain
+	*d = NewDetector(d.member.Node)
+	d.isInOtherDomain = isInOtherDomain
+}
+
 // ReceiveHeartbeat records a heartbeat from process and reports whether the PeerState may have changed.
 func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
 	if process != d.member.Process {
-		*d = NewDetector(d.member.Node)
+		d.reset()
 		d.member.Process = process
 	}
 	hasChanged := d.silentTicks > lateAfterTicks || received.Health != d.latest.Health ||
@@ -65,7 +75,11 @@ func (d *Detector) getBaseRoundTrip() time.Duration {
 // getSuspectTicks adds the round trip that TCP needs to resend a lost heartbeat. Heartbeats are pipelined, so
 // distance alone causes no silence.
 func (d *Detector) getSuspectTicks() int {
-	return suspectAfterTicks + int(d.getBaseRoundTrip()/heartbeatInterval)
+	roundTrip := d.getBaseRoundTrip()
+	if d.isInOtherDomain {
+		roundTrip = max(roundTrip, min(d.roundTrip, maxQueuedRoundTrip))
+	}
+	return suspectAfterTicks + int(roundTrip/heartbeatInterval)
 }
 
 // FillEcho sets the echo fields of the next heartbeat to the peer.

@@ -53,6 +53,18 @@ func TestSuspicionWaitsOneRoundTripLongerUpToTheLimit(t *testing.T) {
 	}
 }
 
+func TestSuspicionFollowsTheQueueOnlyBetweenSites(t *testing.T) {
+	for isInOtherDomain, expectedTicks := range map[bool]int{false: suspectAfterTicks + 1, true: suspectAfterTicks + 11} {
+		p, tickCount := newPeer(t.Context(), 2, &queueBudget{}), 0
+		p.setRole(peerRole{isInOtherDomain: isInOtherDomain})
+		completeRoundTrip(p, 1, time.Millisecond)
+		for completeRoundTrip(p, 2, time.Second); p.detector.GetState(true).Reachable; tickCount++ {
+			p.advanceTick()
+		}
+		assert.Equal(t, expectedTicks, tickCount, "isInOtherDomain %t", isInOtherDomain)
+	}
+}
+
 func TestReportsOfTheOwnDomainDecideWhetherANodeIsReachable(t *testing.T) {
 	reached, lost := nodeReport{{Node: 9, Process: 1, Reachable: true}}, nodeReport{{Node: 9, Process: 1}}
 	for name, test := range map[string]struct {

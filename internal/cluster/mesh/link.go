@@ -134,7 +134,8 @@ func (m *Mesh) runLink(p *peer) {
 func (p *peer) finishSession() (isNeededByPeer bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.detector, p.wentSilent, p.connectingTicks = NewDetector(p.node), false, 0
+	p.detector.reset()
+	p.wentSilent, p.connectingTicks = false, 0
 	p.clock.Store(nil)
 	p.report.Store(nil)
 	p.session.Store(nil)

@@ -32,6 +32,8 @@ type peer struct {
 	report atomic.Pointer[nodeReport]
 	// recentSentBytes counts the bytes written since the last heartbeat tick.
 	recentSentBytes atomic.Int64
+	// laneDelay is the latest result of measureLaneDelay.
+	laneDelay atomic.Int64
 
 	// Only the heartbeat goroutine uses the fields of this group.
 	slowness  slownessReport
@@ -69,7 +71,7 @@ func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
 func (p *peer) setRole(role peerRole) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.role = role
+	p.role, p.detector.isInOtherDomain = role, role.isInOtherDomain
 }
 
 // setOutbound takes nil when a connection of the lane, or an attempt to make one, has ended.
@@ -164,6 +166,7 @@ func (p *peer) measureLaneDelay() (delay time.Duration) {
 			}
 		}
 	}
+	p.laneDelay.Store(int64(delay))
 	return delay
 }
 

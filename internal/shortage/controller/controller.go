@@ -17,6 +17,7 @@ const Interval = 200 * time.Millisecond
 // Controller decides the rate limits of one node's cameras.
 type Controller struct {
 	viewpoint
+	congestion  map[NodeID]Congestion
 	isDelegate  bool
 	outside     outsideState
 	scopes      map[Scope]*scopeState

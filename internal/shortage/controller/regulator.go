@@ -63,7 +63,7 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	if len(delays) < minStartSampleCount {
 		delays = s.UplinkDelays
 	}
-	current := s.computeStartSignal(minSampleCount, delays.computeSpread())
+	current := s.computeStartSignal(minSampleCount, delays.computeSpread(scope))
 	if scope.Kind == KindCarrier && (20*s.ShortCount < s.CameraCount || !s.hasQueue(minSampleCount)) {
 		// Senders avoid a slow carrier by themselves, for as long as their other paths suffice. Its loss with no queue is radio loss.
 		current = signal{}
@@ -75,15 +75,17 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 		current = signal{lossIndex: current[lossIndex]}
 	}
 	// The nodes' intervals overlap, so one brief event shows in two merged summaries, but in one of this node's own.
-	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(1, r.tolerated)
+	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(scope, 1, r.tolerated)
 	// Loss falls a little as senders back off, while the queue stays full. Until it is full it grows, unlike a longer route.
 	delay := max(s.UplinkDelays.findSharedDelay(minSampleCount), s.FeedDelays.findSharedDelay(minSampleCount))
 	isQueueing := max(current[lossIndex], current[shardWaitIndex]) > max(1, r.level/steadyFactor) || delay > r.delay+r.delay/minGrowthDivisor
+	// The queue of a link between sites fills within one interval, and TCP hides its loss.
+	isQueueing = isQueueing || scope.Kind == KindSiteLink && current[uplinkDelayIndex] > 1
 	r.delay = delay
 	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
-	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU()
+	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU() || scope.Kind == KindSiteLink
 	// With little to limit, only the low rate can help. Senders choose that by themselves if their uplink is slow.
 	canHelp := minGovernedDivisor*(s.LimitedKbps+s.UrgentKbps) >= s.TotalKbps || current[lossIndex] > 1 || r.isInCluster && s.hasLateFeeds()
 	return canHelp && r.congestedCount >= startIntervalCount
@@ -139,10 +141,11 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	} else {
 		r.capacityKbps = max(r.capacityKbps, throughput)
 	}
-	if r.congestedCount == 1 || s.lacksCPU() || r.mayHaveQueue(s, current) {
+	if r.congestedCount == 1 || s.lacksCPU() || s.HasBacklog || r.mayHaveQueue(s, current) {
 		r.steadyLevel, r.steadySince = r.level, now
 	}
-	if now.Sub(r.steadySince) >= verdictTime {
+	// Socket buffers keep a link between sites full for seconds after the cameras have slowed down.
+	if steadyTime := now.Sub(r.steadySince); steadyTime >= verdictTime && (s.Scope.Kind != KindSiteLink || steadyTime >= drainTimeout) {
 		for index, value := range current {
 			r.tolerated[index] = steadyFactor * value
 		}

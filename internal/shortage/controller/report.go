@@ -120,6 +120,7 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 		}
 	}
 	c.collectFeedDelays(everything, cameras, feeds)
+	c.collectLinkDelays()
 	everything.ShardWaits.addDelay(shardWait)
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
 	self.FeedDelays, self.ShardWaits = everything.FeedDelays, everything.ShardWaits
@@ -195,7 +196,7 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		state := c.scopes[scope]
 		s := summary{Scope: scope, evidence: state.own, IsLimiting: state.isLimiting}
-		if s.NeedsReports = state.isLimiting || state.own.isSuspect(1, state.tolerated); s.NeedsReports {
+		if s.NeedsReports = state.isLimiting || state.own.isSuspect(scope, 1, state.tolerated); s.NeedsReports {
 			state.reportUntil = now.Add(reportingDuration)
 		}
 		if now < state.reportUntil {
@@ -203,7 +204,7 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 				s.addCamera(scope, c.viewpoint, &cameras[index])
 			}
 			own.Summaries = append(own.Summaries, s)
-		} else if state.own.PathCount == 0 && (scope.Kind != KindSiteLink || len(state.own.FeedDelays) == 0) {
+		} else if state.own.PathCount == 0 && (scope.Kind != KindSiteLink || len(state.own.FeedDelays)+len(state.own.UplinkDelays) == 0) {
 			delete(c.scopes, scope)
 		}
 	}

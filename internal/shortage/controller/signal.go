@@ -49,8 +49,9 @@ func (d delaySamples) findSharedDelay(minCount int) time.Duration {
 
 // computeSpread estimates the part of a shared delay that is due to separate queues. One queue delays all paths
 // equally, whereas the modem queues of a fleet on weak links or in a crowded cell differ widely.
-func (d delaySamples) computeSpread() time.Duration {
-	if len(d) == 0 {
+// The link between two sites has only one queue.
+func (d delaySamples) computeSpread(scope Scope) time.Duration {
+	if len(d) == 0 || scope.Kind == KindSiteLink {
 		return 0
 	}
 	slices.Sort(d)
@@ -59,7 +60,8 @@ func (d delaySamples) computeSpread() time.Duration {
 
 // evidence is the delay and loss in one scope during one Interval.
 type evidence struct {
-	// UplinkDelays has a sample for each path up to its edge, and FeedDelays one for each feed up to a node's fan-out.
+	// UplinkDelays has a sample for each path up to its edge, or for round trips over a KindSiteLink.
+	// FeedDelays has one for each feed up to a node's fan-out.
 	UplinkDelays delaySamples `cbor:"1,keyasint,omitempty"`
 	FeedDelays   delaySamples `cbor:"2,keyasint,omitempty"`
 	PathCount    uint32       `cbor:"3,keyasint,omitempty"`
@@ -71,6 +73,8 @@ type evidence struct {
 	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
 	// ShardWaits has a sample for each node: the shardWait of its update.
 	ShardWaits delaySamples `cbor:"8,keyasint,omitempty"`
+	// HasBacklog says that video waits to cross a KindSiteLink, which stays full after the cameras have slowed down.
+	HasBacklog bool `cbor:"9,keyasint,omitempty"`
 }
 
 func (e *evidence) addPath(path *Path, maxGapCount int) {
@@ -87,6 +91,7 @@ func (e *evidence) addEvidence(other *evidence) {
 	e.UplinkDelays = append(e.UplinkDelays, other.UplinkDelays...)
 	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
 	e.ShardWaits = append(e.ShardWaits, other.ShardWaits...)
+	e.HasBacklog = e.HasBacklog || other.HasBacklog
 	e.PathCount += other.PathCount
 	e.LossyPathCount += other.LossyPathCount
 	e.PacketCount += other.PacketCount
@@ -148,8 +153,8 @@ func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal
 }
 
 // isSuspect reports whether a part of the evidence shows congestion in at least minCount samples.
-func (e *evidence) isSuspect(minCount int, tolerated signal) bool {
-	return e.computeStartSignal(minCount, e.UplinkDelays.computeSpread()).computeLevel(tolerated) > 1
+func (e *evidence) isSuspect(scope Scope, minCount int, tolerated signal) bool {
+	return e.computeStartSignal(minCount, e.UplinkDelays.computeSpread(scope)).computeLevel(tolerated) > 1
 }
 
 // computeLevel returns the largest excess over tolerated. A scope is congested above 1.

@@ -1,21 +1,55 @@
 package controller
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // SubclusterID is a control.SubclusterID.
 type SubclusterID uint16
 
-// Topology is the part of the node table that a Controller needs. The zero value is one subcluster with no sites.
+// Congestion is a mesh.Congestion.
+type Congestion struct {
+	Delay      time.Duration
+	HasBacklog bool
+}
+
+// Topology is what a Controller needs to know of the other nodes. The zero value is one subcluster with no sites.
 type Topology struct {
 	// Sites holds the site of each node that is in one. The Controller keeps the map.
 	Sites map[NodeID]string
+	// Congestion has the queues to the nodes of this subcluster. The Controller keeps the map.
+	Congestion map[NodeID]Congestion
 	// IsDelegate is set on the one node that sends its subcluster's totals to the other subclusters.
 	IsDelegate bool
 }
 
 // SetTopology applies to the following updates.
 func (c *Controller) SetTopology(topology Topology) {
-	c.sites, c.isDelegate = topology.Sites, topology.IsDelegate
+	c.sites, c.congestion, c.isDelegate = topology.Sites, topology.Congestion, topology.IsDelegate
+}
+
+// collectLinkDelays takes the round trips to other sites as the paths of their links. A congested link stalls its feeds, which
+// then give no samples. The least delay within this site is due to this node's own port or CPU.
+func (c *Controller) collectLinkDelays() {
+	// Each node completes several round trips with a peer in one Interval.
+	const samplesPerPeer = 2
+	var ownSiteDelays []time.Duration
+	for node, peer := range c.congestion {
+		if c.sites[node] == c.sites[c.self] {
+			ownSiteDelays = append(ownSiteDelays, peer.Delay)
+		}
+	}
+	for node, peer := range c.congestion {
+		if link, exists := c.findSiteLink(node); exists && len(ownSiteDelays) > 0 {
+			own := &c.getScope(link).own
+			own.HasBacklog = own.HasBacklog || peer.HasBacklog
+			for range samplesPerPeer {
+				own.UplinkDelays.addDelay(peer.Delay - slices.Min(ownSiteDelays))
+			}
+		}
+	}
 }
 
 // viewpoint relates scopes to the cameras that one node owns.

@@ -141,6 +141,7 @@ func (f *testFleet) listScopes() (scopes []Scope) {
 }
 
 func TestSitesAndTheirLinksAreScopesAcrossSubclusters(t *testing.T) {
+	t.Parallel()
 	for _, expected := range []Scope{{}, {Kind: KindSite, Sites: [2]string{"b"}}, {Kind: KindSiteLink, Sites: [2]string{"a", "c"}}} {
 		f := newTestFleet(t)
 		f.isInCluster = expected.Kind == KindSiteLink
@@ -170,7 +171,40 @@ func TestSitesAndTheirLinksAreScopesAcrossSubclusters(t *testing.T) {
 	}
 }
 
+func TestRoundTripsAloneLimitALinkUntilTheyProveToBeALongerRoute(t *testing.T) {
+	t.Parallel()
+	link := Scope{Kind: KindSiteLink, Sites: [2]string{"a", "c"}}
+	for name, test := range map[string]struct {
+		congestion     Congestion
+		affectsOwnSite bool
+		first, later   []Scope
+	}{
+		"full queue":    {Congestion{400 * time.Millisecond, true}, false, []Scope{link}, []Scope{link}},
+		"longer route":  {Congestion{200 * time.Millisecond, false}, false, []Scope{link}, nil},
+		"short queue":   {Congestion{60 * time.Millisecond, false}, false, nil, nil},
+		"stalled hosts": {Congestion{400 * time.Millisecond, true}, true, nil, nil},
+	} {
+		f := newTestFleet(t)
+		for _, own := range f.controllers {
+			own.congestion = map[NodeID]Congestion{}
+			for _, peer := range f.controllers {
+				if getSubcluster(peer.self) != getSubcluster(own.self) || peer == own {
+					continue
+				}
+				if own.congestion[peer.self] = (Congestion{}); test.affectsOwnSite || own.isReachedOver(link, peer.self) {
+					own.congestion[peer.self] = test.congestion
+				}
+			}
+		}
+		f.run(time.Second)
+		assert.Equal(t, test.first, f.listScopes(), name)
+		f.run(25 * time.Second)
+		assert.Equal(t, test.later, f.listScopes(), name)
+	}
+}
+
 func TestSubclustersWithFewWatchedCamerasGetNoLargerShare(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t)
 	f.isWatched = func(camera *Camera) bool { return getSubcluster(getOwner(camera)) == 0 && camera.ID%camerasPerNode > 0 }
 	f.run(3 * time.Second)
@@ -188,6 +222,7 @@ func TestSubclustersWithFewWatchedCamerasGetNoLargerShare(t *testing.T) {
 }
 
 func TestLossAtOneSiteOrNodeLimitsNoOtherSite(t *testing.T) {
+	t.Parallel()
 	for expected, isLossy := range map[Scope]func(NodeID) bool{
 		{Kind: KindSite, Sites: [2]string{"b"}}: func(node NodeID) bool { return node%3 == 2 },
 		{Kind: KindNode, Node: 2}:               func(node NodeID) bool { return node == 2 },
@@ -205,6 +240,7 @@ func TestLossAtOneSiteOrNodeLimitsNoOtherSite(t *testing.T) {
 }
 
 func TestOnlyCamerasNearAWatchedOneWithoutCapacityAreReportedOutside(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t)
 	crowded, distant := media.Position{Latitude: 39, Longitude: -94}, media.Position{Latitude: 40, Longitude: -94}
 	const watchedID, neighborID, distantID = 0, subclusterSize*camerasPerNode + 1, 2*subclusterSize*camerasPerNode + 1

@@ -77,7 +77,7 @@ func (c *Controller) buildTotals(now media.Instant) []byte {
 		}
 		total := c.mergeLocalReports(scope)
 		// The few samples of one node are often suspect by chance. Those of a subcluster must be enough for a verdict.
-		total.NeedsReports = total.IsLimiting || state.isLimiting || total.isSuspect(minSampleCount, state.tolerated)
+		total.NeedsReports = total.IsLimiting || state.isLimiting || total.isSuspect(scope, minSampleCount, state.tolerated)
 		if total.NeedsReports {
 			state.totalUntil = now.Add(reportingDuration)
 		}
