@@ -215,7 +215,7 @@ func (h *Hub) Tick(now media.Instant) {
 func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
 	links := h.config.Mesh.Links()
 	link, exists := mesh.FindState(links, node)
-	return exists && !link.Reachable && !link.IsConnecting && slices.ContainsFunc(links, func(peer mesh.PeerState) bool { return peer.Hears(node) })
+	return exists && !link.Reachable && !link.IsConnecting && mesh.IsHeardByPeer(links, node)
 }
 
 func (h *Hub) findStream(camera media.CameraID) *stream {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/wait"
@@ -25,8 +24,7 @@ func (n *node) runLeaderCheck(ctx context.Context) error {
 		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
 			link, isLinked := mesh.FindState(links, node)
 			wasReached := link.Member.Process != 0 && reachedProcesses[node] == link.Member.Process
-			isHeard := slices.ContainsFunc(links, func(other mesh.PeerState) bool { return other.Hears(node) })
-			return isLinked && (wasReached && !link.Reachable && !isHeard || link.Health.Degraded)
+			return isLinked && (wasReached && !link.Reachable && !mesh.IsHeardByPeer(links, node) || link.Health.Degraded)
 		})
 		if err != nil {
 			n.logger.Warn("failed to start an etcd election", "error", err)

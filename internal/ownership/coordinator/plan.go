@@ -116,7 +116,9 @@ func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 		return c.completePair(camera, c.view.Node(c.self.Node)), ReasonTakeover
 	}
 	if requested := camera.requestedPair; requested.IsAssigned() {
-		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) {
+		// A move to a node that then fails at once leaves its new replica without the live position.
+		isRisky := camera.requestedReason == ReasonRebalance && (c.isLate(requested.Owner) || c.isLate(requested.Replica))
+		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) && !isRisky {
 			return requested, camera.requestedReason
 		}
 		camera.requestedPair = record.Pair{}

@@ -101,6 +101,9 @@ func (v *View) chooseNode(camera media.CameraID, rateNode func(*Node) (penalty, 
 		node := v.nodes[(uint64(camera)+uint64(offset))%uint64(len(v.nodes))]
 		penalty, load, isAllowed := rateNode(node)
 		cost := [3]int{penalty, 0, load}
+		if node.IsLate { // The nodes of a failed site are suspected one by one.
+			cost[0] += penaltyDegraded
+		}
 		if node.Health.Overloaded {
 			cost[1] = 1
 		}

@@ -35,6 +35,8 @@ type View struct {
 	// nodes holds those of subcluster, sorted by ID. nodesByID holds all nodes of the cluster.
 	nodes     []*Node
 	nodesByID map[mesh.NodeID]*Node
+	// peers holds the states of the other nodes of subcluster.
+	peers []mesh.PeerState
 	// subclusters is sorted by ID.
 	subclusters []*subcluster
 	loads       map[mesh.NodeID]Load
@@ -62,7 +64,7 @@ type Observation struct {
 // ApplyObservation replaces the nodes' states.
 func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 	previous := v.nodesByID
-	v.nodes, v.nodesByID = nil, make(map[mesh.NodeID]*Node, len(observation.Nodes))
+	v.nodes, v.peers, v.nodesByID = nil, nil, make(map[mesh.NodeID]*Node, len(observation.Nodes))
 	for _, info := range observation.Nodes {
 		node := previous[info.ID]
 		if node == nil {
@@ -83,7 +85,10 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 			continue
 		}
 		state, _ := mesh.FindState(observation.Peers, info.ID)
-		if node.applyState(now, state); state.Reachable && info.Subcluster == v.subcluster {
+		if node.applyState(now, state); info.Subcluster != v.subcluster {
+			continue
+		}
+		if v.peers = append(v.peers, state); state.Reachable {
 			own.Reaches = append(own.Reaches, info.ID)
 		}
 	}
@@ -141,10 +146,8 @@ func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
 	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Reachable && slices.Contains(node.Reaches, id) })
 }
 
-// IsHeardByPeer is IsReachedByPeer for a node of this subcluster, without the nodes that are late or find id late.
-func (v *View) IsHeardByPeer(id mesh.NodeID) bool {
-	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Hears(id) })
-}
+// IsHeardByPeer is mesh.IsHeardByPeer among the nodes of this subcluster.
+func (v *View) IsHeardByPeer(id mesh.NodeID) bool { return mesh.IsHeardByPeer(v.peers, id) }
 
 // HasOtherLateNodes reports whether peers, a result of mesh.Mesh.Peers, differs from the view in which nodes are late.
 func (v *View) HasOtherLateNodes(peers []mesh.PeerState) bool {
