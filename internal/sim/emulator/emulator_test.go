@@ -2,9 +2,11 @@ package emulator
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -206,4 +208,25 @@ func TestSpoolFSKeepsBytesAcrossBlocksRenameAndReuse(t *testing.T) {
 		require.NoError(t, disk.Remove("sealed"))
 		assert.Empty(t, disk.contents)
 	}
+}
+
+func TestSpoolFSReadsBackAnOverwrittenReserveFile(t *testing.T) {
+	disk := newSpoolFS(&blockPool{})
+	defer disk.pool.close()
+	writeFile := func(file vfs.File, err error) func(data []byte) {
+		return func(data []byte) {
+			require.NoError(t, err)
+			_, err = file.Write(data)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+	}
+	writeFile(disk.Create("reserve", vfs.WriteCategoryUnspecified))(make([]byte, headSize))
+	require.NoError(t, disk.Rename("reserve", "events"))
+	expected := bytes.Repeat([]byte("alert"), headSize)
+	writeFile(disk.OpenReadWrite("events", vfs.WriteCategoryUnspecified))(slices.Clone(expected))
+	file, err := disk.Open("events")
+	require.NoError(t, err)
+	actual, err := io.ReadAll(file)
+	require.NoError(t, err)
+	assert.Equal(t, expected, actual)
 }

@@ -1,14 +1,19 @@
 package emulator
 
 import (
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// spoolFS is a device's disk. It is vfs.MemFS, except that files made by Create keep their bytes in
+// headSize is the part of a file that never is in blocks. A spool's reserve files have this size, and are overwritten.
+const headSize = 4096
+
+// spoolFS is a device's disk. It is vfs.MemFS, except that files made by Create keep their bytes beyond headSize in
 // recycled blocks: MemFS reallocates a file as it grows, which copies each spooled byte several
-// times. Such files support sequential reads and appends, and must be closed before they are removed.
+// times. Files with blocks support sequential reads and appends, and must be closed before they are removed.
 type spoolFS struct {
 	vfs.FS
 	pool     *blockPool
@@ -30,7 +35,14 @@ func (s *spoolFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 		return nil, err
 	}
 	s.contents[path] = &fileContent{}
-	return &blockFile{File: file, pool: s.pool, content: s.contents[path]}, nil
+	return &blockFile{File: file, pool: s.pool, content: s.contents[path], headRoom: headSize}, nil
+}
+
+func (s *spoolFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if content := s.contents[path]; content != nil && content.size > 0 {
+		return nil, fmt.Errorf("open %q for overwriting: the emulated disk allows that for at most %d bytes", path, headSize)
+	}
+	return s.FS.OpenReadWrite(path, category, options...)
 }
 
 func (s *spoolFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -69,17 +81,24 @@ func (s *spoolFS) Remove(path string) error {
 	return s.FS.Remove(path)
 }
 
-// blockFile is an open file. The embedded file is empty and supplies the metadata.
+// blockFile is an open file. The embedded file has the head, and supplies the metadata.
 type blockFile struct {
 	vfs.File
-	pool       *blockPool
-	content    *fileContent
-	readOffset int
+	pool    *blockPool
+	content *fileContent
+	// headRoom is what Write has yet to add to the head. readOffset counts from the end of the head.
+	headRoom, readOffset int
 }
 
 func (f *blockFile) Write(data []byte) (int, error) {
-	content := f.content
-	for remaining := data; len(remaining) > 0; {
+	content, head := f.content, data[:min(len(data), f.headRoom)]
+	if len(head) > 0 {
+		if count, err := f.File.Write(head); err != nil {
+			return count, err
+		}
+		f.headRoom -= len(head)
+	}
+	for remaining := data[len(head):]; len(remaining) > 0; {
 		if content.size%blockSize == 0 {
 			block, err := f.pool.allocateBlock()
 			if err != nil {
@@ -94,6 +113,11 @@ func (f *blockFile) Write(data []byte) (int, error) {
 }
 
 func (f *blockFile) Read(buffer []byte) (int, error) {
+	if f.readOffset == 0 {
+		if count, err := f.File.Read(buffer); !errors.Is(err, io.EOF) {
+			return count, err
+		}
+	}
 	remaining := f.content.size - f.readOffset
 	if remaining <= 0 {
 		return 0, io.EOF
@@ -113,4 +137,4 @@ type blockFileInfo struct {
 	size int64
 }
 
-func (i blockFileInfo) Size() int64 { return i.size }
+func (i blockFileInfo) Size() int64 { return i.FileInfo.Size() + i.size }
