@@ -1,5 +1,5 @@
-// Package placement keeps one process's view of the nodes and their load, and chooses owners and
-// replicas from it.
+// Package placement keeps one process's view of the nodes and their load, and chooses subclusters, owners,
+// replicas and ingest addresses from it.
 //
 // It does no I/O, reads no clock, starts no goroutine and does not depend on map order. A View is
 // not safe for concurrent use. Safety never depends on a View: a wrong one costs time only.
