@@ -63,7 +63,7 @@ func TestStreamKeysSpreadOverTheSubclusters(t *testing.T) {
 }
 
 func TestAddressesOfSmallClusters(t *testing.T) {
-	nodes := newNodes(5, 12)
+	nodes := newNodes(5, 5)
 	nodes[3].VoterOnly, nodes[4].Draining = true, true
 	assert.Equal(t, []string{"0", "1", "2"}, slices.Sorted(slices.Values(NewTopology(nodes).ListAddresses(7, nil))))
 	for index := range nodes {

@@ -205,7 +205,9 @@ func TestWorkFollowsTheAffectedCamerasAndNotTheFleet(t *testing.T) {
 	}
 	s.runFor(6 * time.Second)
 	countEvaluations := func() uint64 { return s.sumStatistics(func(v coordinator.Statistics) uint64 { return v.Evaluations }) }
-	countAnnouncements := func() uint64 { return s.sumStatistics(func(v coordinator.Statistics) uint64 { return v.Announcements }) }
+	countAnnouncements := func() uint64 {
+		return s.sumStatistics(func(v coordinator.Statistics) uint64 { return v.Announcements })
+	}
 	assert.EqualValues(t, 2*assignedCount, s.sumStatistics(func(v coordinator.Statistics) uint64 { return uint64(v.TrackedCameras) }))
 
 	evaluationCount := countEvaluations()
