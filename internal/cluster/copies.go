@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -20,7 +21,9 @@ import (
 )
 
 const (
-	copyPollInterval = 2 * time.Millisecond
+	// maxConcurrentReads bounds the memory of a start, which reads the whole state from each data directory.
+	maxConcurrentReads = 4
+	copyPollInterval   = 2 * time.Millisecond
 	// copyBurstWindow is the idle time that counts toward later pauses. Only a sustained series of commits,
 	// such as the takeovers of a large fleet, therefore delays a copy.
 	copyBurstWindow = time.Minute
@@ -96,26 +99,42 @@ func (c *stateCopies) modifyCopy(directory *copyDirectory, modify func() error) 
 	return err
 }
 
-func (c *stateCopies) readNewestCopy() (newest control.Update) {
+// visitDirectories calls visit for each directory, on up to maxConcurrentReads goroutines, and waits for them.
+func (c *stateCopies) visitDirectories(visit func(*copyDirectory)) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
 	for _, directory := range c.directories {
+		group.Go(func() error {
+			visit(directory)
+			return nil
+		})
+	}
+	_ = group.Wait() // No call returns an error.
+}
+
+func (c *stateCopies) readNewestCopy() (newest control.Update) {
+	var mutex sync.Mutex
+	c.visitDirectories(func(directory *copyDirectory) {
 		snapshot, _ := c.readCopy(directory) // An unreadable copy has revision 0.
+		mutex.Lock()
+		defer mutex.Unlock()
 		if snapshot.Revision > newest.Revision {
 			newest = snapshot.Update
 		}
-	}
+	})
 	return newest
 }
 
 // start first merges the copies, so that a node serves no request from a state older than its disks'.
 func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
 	c.isStarted.Store(true)
-	for _, directory := range c.directories {
+	c.visitDirectories(func(directory *copyDirectory) {
 		// keepCurrent retries and logs other errors, so that a failed disk does not keep the node down.
 		for err := control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
 			err = c.mergeIfRestored(ctx, directory)
 		}
 		tasks.Go(func() { c.keepCurrent(ctx, directory) })
-	}
+	})
 }
 
 func (c *stateCopies) keepCurrent(ctx context.Context, directory *copyDirectory) {

@@ -44,7 +44,7 @@ func (s *store) adoptCopyIfAhead(copied control.Update) error {
 	}
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	current := s.mirror.Snapshot("")
+	current := s.mirror.Collect("")
 	if isPrefixOf(loadMirror(copied), current) {
 		return nil
 	}

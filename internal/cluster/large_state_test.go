@@ -22,13 +22,18 @@ const (
 	cameraValueBytes = 200
 )
 
-// startLargeFleet returns three voters and one other node, with two records for each camera.
+// startLargeFleet returns three voters and one other node with six data directories. It has two records for each camera.
 func startLargeFleet(b *testing.B) *testCluster {
 	c := newTestCluster(b, "")
 	c.nodes[0].start()
-	for range 3 {
-		c.joinNode("").start()
+	c.joinNode("").start()
+	c.joinNode("").start()
+	c.waitUntilSettled()
+	var dataDirectories []string
+	for range 6 {
+		dataDirectories = append(dataDirectories, b.TempDir())
 	}
+	c.joinNode(fmt.Sprintf("storage: {data_directories: [%s]}", strings.Join(dataDirectories, ", "))).start()
 	c.waitUntilSettled()
 	var ops []control.Op
 	for index := range largeFleetCameraCount {
@@ -40,6 +45,7 @@ func startLargeFleet(b *testing.B) *testCluster {
 	require.NoError(b, err)
 	for _, n := range c.nodes {
 		require.NoError(b, n.WaitUntilCopied(b.Context()))
+		require.NoError(b, n.saveState())
 	}
 	return c
 }

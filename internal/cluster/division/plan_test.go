@@ -30,7 +30,7 @@ func joinNodes(nodes []control.NodeInfo, domains string) []control.NodeInfo {
 func bindOpenSubclusters(nodes []control.NodeInfo) []control.NodeInfo {
 	open := control.ListOpenSubclusters(nodes)
 	for index, node := range nodes {
-		nodes[index].Movable = node.Movable && !(node.IsServing() && slices.Contains(open, node.Subcluster))
+		nodes[index].Movable = node.Movable && (!node.IsServing() || !slices.Contains(open, node.Subcluster))
 	}
 	return nodes
 }

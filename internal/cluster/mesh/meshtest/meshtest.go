@@ -166,7 +166,7 @@ func (c *Cluster) isConnected(index, peerIndex int) bool {
 	if !isPermanent && !slices.ContainsFunc(c.Nodes, func(voter control.NodeInfo) bool { return voter.Voter && c.stops[voter.ID-1] != nil }) {
 		return state.Member.Node == peer.ID && len(m.ListNodeStates()) == len(c.Nodes)-1
 	}
-	return state.Reachable && state.Member == c.Meshes[peerIndex].Self() && !(isPermanent && state.IsReported)
+	return state.Reachable && state.Member == c.Meshes[peerIndex].Self() && (!isPermanent || !state.IsReported)
 }
 
 func newTLSConfig(t testing.TB) *tls.Config {
