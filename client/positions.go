@@ -11,6 +11,8 @@ type FeatureCollection struct {
 	Features []Feature `json:"features"`
 	// Incomplete lists the cameras that may have recorded positions in the period which the result lacks.
 	Incomplete []IncompleteCamera `json:"incomplete,omitempty"`
+	// IncompleteCounts has the number of such cameras for each reason, in a search that names only the nearest.
+	IncompleteCounts map[string]int `json:"incomplete_counts,omitempty"`
 	// Partial means that the node reaches no index node, and lacks the latest positions of the other nodes' cameras.
 	Partial bool `json:"partial,omitempty"`
 }

@@ -908,6 +908,7 @@ paths:
         - $ref: "#/components/parameters/query.radius_m"
         - $ref: "#/components/parameters/query.start"
         - $ref: "#/components/parameters/query.end"
+        - $ref: "#/components/parameters/query.incomplete"
       responses:
         "200":
           content:
@@ -1376,6 +1377,12 @@ components:
       description: Only this camera group.
       in: query
       name: group
+      schema:
+        type: string
+    query.incomplete:
+      description: Which incomplete cameras to list; all (the default), nearest or none.
+      in: query
+      name: incomplete
       schema:
         type: string
     query.input:
@@ -2214,6 +2221,10 @@ components:
           items:
             $ref: "#/components/schemas/IncompleteCamera"
           type: array
+        incomplete_counts:
+          additionalProperties:
+            type: integer
+          type: object
         partial:
           type: boolean
         type:

@@ -25,6 +25,8 @@ const (
 	minPartialDuration = 2 * time.Second
 	// maxNamedCount is the most nodes or cameras that an alarm names.
 	maxNamedCount = 5
+	// maxUngroupedCount is the most nodes that an alarm names although they are a whole failure domain.
+	maxUngroupedCount = 3
 )
 
 var alarmKinds = []client.AlarmKind{
@@ -81,7 +83,7 @@ func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []reco
 
 // formatNodeNames lists a few names. Of more, it names the failure domains that are affected whole, and counts what it leaves out.
 func formatNodeNames(names []string, nodes []client.NodeStatus) string {
-	if len(names) <= maxNamedCount {
+	if len(names) <= maxUngroupedCount {
 		return strings.Join(names, ", ")
 	}
 	namesByDomain := map[string][]string{}

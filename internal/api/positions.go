@@ -2,8 +2,10 @@ package api
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -16,7 +18,11 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-const maxRadiusMeters = 1_000_000
+const (
+	maxRadiusMeters = 1_000_000
+	// nearestIncompleteCount is the number of cameras that a search with incomplete=nearest names for each reason.
+	nearestIncompleteCount = 10
+)
 
 func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 	features, now := []client.Feature{}, s.getClusterTime()
@@ -93,12 +99,17 @@ func (s *Server) listReportedFixes() (fixes []recording.Fix) {
 
 func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	area, period := readArea(&c.query), c.query.readPeriod()
+	incompleteMode := readChoice(&c.query, "incomplete", []string{"all", "nearest", "none"})
 	if c.query.err != nil {
 		return client.FeatureCollection{}, c.query.err
 	}
 	search := c.newEvent("positions.search", nil, formatSearch(period, area))
 	s.Audit.Record(search)
-	sightings, incomplete, err := runPositionSearch(s, c, s.Fleet.ListCameras(), period, func() ([]recording.Sighting, error) {
+	checked := s.Fleet.ListCameras()
+	if incompleteMode == "none" {
+		checked = nil
+	}
+	sightings, incomplete, err := runPositionSearch(s, c, checked, period, func() ([]recording.Sighting, error) {
 		return s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes()...)
 	})
 	features := []client.Feature{}
@@ -116,8 +127,42 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	}
 	s.searchSeries.recordSearch(search, area, period, cameras, s.Audit.RecordStep)
 	collection := newFeatureCollection(features, incomplete)
-	collection.Partial = s.Directory.IsPartial()
+	if collection.Partial = s.Directory.IsPartial(); incompleteMode == "nearest" {
+		collection.Incomplete, collection.IncompleteCounts = selectNearestIncomplete(incomplete, s.listReportedFixes(), area)
+	}
 	return collection, err
+}
+
+// selectNearestIncomplete counts the cameras of each reason, and keeps those whose latest positions are nearest to the center of area.
+func selectNearestIncomplete(incomplete []client.IncompleteCamera, latest []recording.Fix, area recording.Area) (
+	nearest []client.IncompleteCamera, counts map[string]int,
+) {
+	center := area.Center
+	if area.RadiusMeters == 0 {
+		center = media.Position{Latitude: (area.South + area.North) / 2, Longitude: area.West + math.Mod(area.East-area.West+360, 360)/2}
+	}
+	distances := make(map[media.CameraID]float64, len(latest))
+	for _, fix := range latest {
+		distances[fix.Camera] = center.DistanceTo(fix.Position)
+	}
+	type candidate struct {
+		client.IncompleteCamera
+		meters float64
+	}
+	byReason, counts := map[string][]candidate{}, map[string]int{}
+	for _, camera := range incomplete {
+		meters, hasPosition := distances[camera.Camera]
+		if counts[camera.Reason]++; !hasPosition {
+			meters = math.Inf(1)
+		}
+		kept := byReason[camera.Reason]
+		index := sort.Search(len(kept), func(index int) bool { return kept[index].meters > meters })
+		byReason[camera.Reason] = slices.Insert(kept, index, candidate{camera, meters})[:min(len(kept)+1, nearestIncompleteCount)]
+	}
+	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
+		nearest = append(nearest, convertSlice(byReason[reason], func(kept candidate) client.IncompleteCamera { return kept.IncompleteCamera })...)
+	}
+	return nearest, counts
 }
 
 // readArea reads a bounding box, or a center and radius.

@@ -90,7 +90,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/positions", viewer, serveOnIndexNode(serveJSON(s.listPositions))},
 		{"GET /api/v1/positions/extent", viewer, serveOnIndexNode(serveJSON(s.findPositionExtent))},
 		{"GET /api/v1/positions/search", viewer, serveOnIndexNode(serveJSON(s.searchPositions,
-			"bbox", "latitude", "longitude", "radius_m", "start", "end"))},
+			"bbox", "latitude", "longitude", "radius_m", "start", "end", "incomplete"))},
 		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},
 
 		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds, "search")},

@@ -49,27 +49,34 @@ func (t *table) setPart(key partKey, value *part) {
 		known = &entry{}
 		t.entries[camera] = known
 	}
-	for _, backlog := range known.listOrphanedBacklogs() {
-		others := slices.DeleteFunc(t.orphanReporters[backlog.Camera], func(id media.CameraID) bool { return id == camera })
-		if t.orphanReporters[backlog.Camera] = others; len(others) == 0 {
-			delete(t.orphanReporters, backlog.Camera)
-		}
-		t.onChange(backlog.Camera)
-	}
-	if known.parts[kind] = value; kind == partContact && value != nil {
+	if kind >= partAgent {
+		previous := known.listOrphanedBacklogs()
+		known.parts[kind] = value
+		t.replaceOrphans(camera, previous, known.listOrphanedBacklogs())
+	} else if known.parts[kind] = value; kind == partContact && value != nil {
 		if known.lastVideo.Sub(value.Time) > shard.ConnectedTimeout {
 			known.lastVideo = 0 // Cluster time has stepped back.
 		}
 		known.lastVideo = max(known.lastVideo, value.LastVideo)
 	}
-	for _, backlog := range known.listOrphanedBacklogs() {
-		t.orphanReporters[backlog.Camera] = append(t.orphanReporters[backlog.Camera], camera)
-		t.onChange(backlog.Camera)
-	}
 	if known.parts == (cameraParts{}) {
 		delete(t.entries, camera)
 	}
 	t.onChange(camera)
+}
+
+func (t *table) replaceOrphans(reporter media.CameraID, previous, next []wire.OrphanedBacklog) {
+	for _, backlog := range previous {
+		others := slices.DeleteFunc(t.orphanReporters[backlog.Camera], func(id media.CameraID) bool { return id == reporter })
+		if t.orphanReporters[backlog.Camera] = others; len(others) == 0 {
+			delete(t.orphanReporters, backlog.Camera)
+		}
+		t.onChange(backlog.Camera)
+	}
+	for _, backlog := range next {
+		t.orphanReporters[backlog.Camera] = append(t.orphanReporters[backlog.Camera], reporter)
+		t.onChange(backlog.Camera)
+	}
 }
 
 func (e *entry) listOrphanedBacklogs() []wire.OrphanedBacklog {

@@ -4,7 +4,6 @@ import { getClusterTime } from "../lib/clock.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatCount, formatDistance, formatError, formatTime } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
-import { requestJSON } from "../lib/request.js";
 import { describeIncomplete, searchPositions } from "./unit-positions.js";
 
 /** @import { Place } from "./place-search.js" */
@@ -13,8 +12,6 @@ export const SEARCH_RADIUS_METERS = 300;
 const SEARCH_MARGIN_MS = 120_000;
 const NEAREST_CAMERA_COUNT = 4;
 const INCOMPLETE_NAME_COUNT = 3;
-/** Among this many cameras nearest to the point, the incomplete ones are named first. */
-const NEARBY_CAMERA_COUNT = 500;
 
 /** @typedef {{summary: string, rows?: {id: number, name: string, detail: string}[]}} Result */
 
@@ -118,24 +115,22 @@ export class PlaceCard {
     const { layout } = this.#model;
     const area = { latitude: String(place.latitude), longitude: String(place.longitude), radius_m: String(SEARCH_RADIUS_METERS) };
     const [start, end] = [time - SEARCH_MARGIN_MS, Math.max(time, Math.min(time + SEARCH_MARGIN_MS, getClusterTime()))];
-    const [{ sightings, incomplete }, withoutFix, { cameras: nearby }] = await Promise.all([
-      searchPositions(area, start, end),
+    const [{ sightings, incomplete, counts }, withoutFix] = await Promise.all([
+      searchPositions(area, start, end, "nearest"),
       searchConnected({ no_position_since: new Date(end - MAX_FIX_AGE_MS).toISOString() }),
-      requestJSON("GET", `/cameras?near=${place.latitude},${place.longitude}&limit=${NEARBY_CAMERA_COUNT}`),
     ]);
     const rows = sightings.map(({ camera: id, name, closest_distance_m: meters = 0, closest_time: closestTime }) =>
       ({ id, name, detail: closestTime ? `${formatDistance(meters)} at ${formatTime(Date.parse(closestTime))}` : "" }));
     if (rows.length > 0 && isCurrent()) layout.update({ cameraIds: rows.map((row) => row.id) });
     const listedIds = new Set([...sightings, ...incomplete].map(({ camera }) => camera));
-    for (const { id, name } of withoutFix) if (!listedIds.has(id)) incomplete.push({ camera: id, name, reason: "no_fix" });
     // The cameras that are named are those whose latest positions are nearest.
-    const ranks = new Map(nearby.map((/** @type {{id: number}} */ { id }, /** @type {number} */ rank) => [id, rank]));
-    const unsearched = incomplete.toSorted((first, second) => (ranks.get(first.camera) ?? ranks.size) - (ranks.get(second.camera) ?? ranks.size));
+    const unlisted = withoutFix.filter(({ id }) => !listedIds.has(id)).sort((first, second) => getDistance(place, first.position) - getDistance(place, second.position));
+    for (const { id, name } of unlisted) incomplete.push({ camera: id, name, reason: "no_fix" });
     const count = rows.length === 0 && incomplete.length > 0 ? "No stored position" : formatCount(rows.length, "camera");
     const sentences = [
       `${count} within ${SEARCH_RADIUS_METERS} m from ${formatTime(start)} to ${formatTime(end)}.`,
       rows.length > layout.cameraIds.length && `The wall has the closest ${layout.cameraIds.length}.`,
-      describeIncomplete(unsearched, INCOMPLETE_NAME_COUNT),
+      describeIncomplete(incomplete, { ...counts, no_fix: unlisted.length }, INCOMPLETE_NAME_COUNT),
     ];
     return { summary: sentences.filter(Boolean).join(" "), rows };
   }

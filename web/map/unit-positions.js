@@ -28,6 +28,8 @@ const REPLAY_STEP_MS = 5000;
 const MAX_REPORT_OFFSET_MS = 5000;
 /** Covers the scatter of fixes and a change of speed between them. */
 const SPEED_ERROR_MPS = 5;
+/** The check for incomplete cameras covers the whole fleet, so a running replay repeats it only after this much of its time. */
+const INCOMPLETE_CHECK_INTERVAL_MS = 30_000;
 const STATUS_WARNINGS = {
   loading: "", current: "", partial: "Only the positions of this node's cameras are being updated", outdated: "Positions are not being updated",
 };
@@ -41,26 +43,28 @@ const INCOMPLETE_LABELS = {
  * @param {Record<string, string>} area The query parameters of a position search.
  * @param {number} start Unix milliseconds.
  * @param {number} end
- * @returns {Promise<{sightings: Sighting[], incomplete: IncompleteCamera[]}>}
+ * @param {"nearest" | "none"} mode Which incomplete cameras to name. counts has the number of all by reason, unless it is none.
+ * @returns {Promise<{sightings: Sighting[], incomplete: IncompleteCamera[], counts: Record<string, number>}>}
  */
-export async function searchPositions(area, start, end) {
-  const query = new URLSearchParams({ ...area, start: new Date(start).toISOString(), end: new Date(end).toISOString() });
-  /** @type {{features: {geometry: {coordinates: number[]}, properties: Sighting}[], incomplete?: IncompleteCamera[]}} */
-  const { features, incomplete = [] } = await requestJSON("GET", `/positions/search?${query}`);
+export async function searchPositions(area, start, end, mode) {
+  const query = new URLSearchParams({ ...area, incomplete: mode, start: new Date(start).toISOString(), end: new Date(end).toISOString() });
+  /** @type {{features: {geometry: {coordinates: number[]}, properties: Sighting}[], incomplete?: IncompleteCamera[], incomplete_counts?: {}}} */
+  const { features, incomplete = [], incomplete_counts: counts = {} } = await requestJSON("GET", `/positions/search?${query}`);
   const sightings = features.map(({ geometry: { coordinates: [longitude, latitude] }, properties }) => ({ ...properties, latitude, longitude }));
-  return { sightings, incomplete };
+  return { sightings, incomplete, counts };
 }
 
 /**
  * Returns a sentence on the cameras whose positions a search may lack, or "".
  * @param {IncompleteCamera[]} incomplete
+ * @param {Record<string, number>} counts
  * @param {number} maxNameCount The number of cameras to name for each reason.
  */
-export function describeIncomplete(incomplete, maxNameCount) {
+export function describeIncomplete(incomplete, counts, maxNameCount) {
   const parts = Object.entries(INCOMPLETE_LABELS).flatMap(([reason, label]) => {
     const names = incomplete.filter((camera) => camera.reason === reason).map((camera) => camera.name);
-    const nameList = maxNameCount > 0 ? ` (${names.slice(0, maxNameCount).join(", ")}${names.length > maxNameCount ? ", …" : ""})` : "";
-    return names.length > 0 ? `${formatCount(names.length, "camera")} ${label}${nameList}` : [];
+    const nameList = maxNameCount > 0 ? ` (${names.slice(0, maxNameCount).join(", ")}${counts[reason] > maxNameCount ? ", …" : ""})` : "";
+    return counts[reason] > 0 ? `${formatCount(counts[reason], "camera")} ${label}${nameList}` : [];
   });
   return parts.length > 0 ? `Incomplete: ${parts.join("; ")}.` : "";
 }
@@ -103,6 +107,7 @@ export class UnitPositions extends Observable {
   #area;
   /** The area of the recorded positions, as the parameter bbox. */
   #searchedBox = "";
+  #incompleteCheck = { seekCount: -1, time: 0, warning: "" };
 
   /** @param {import("../console/console.js").Model} model */
   constructor(model) {
@@ -153,12 +158,15 @@ export class UnitPositions extends Observable {
     const { west, south, east, north } = this.#area;
     const bbox = [west, south, east, north].map((degrees) => degrees.toFixed(5)).join();
     if (bbox === this.#searchedBox && this.#measureOffset() < (playback.isPaused ? POLL_INTERVAL_MS : REPLAY_STEP_MS)) return;
-    const { sightings, incomplete } = await searchPositions({ bbox }, time - MAX_FIX_AGE_MS, time);
+    const check = this.#incompleteCheck;
+    const isChecked = !playback.isPaused && check.seekCount === seekCount && Math.abs(time - check.time) < INCOMPLETE_CHECK_INTERVAL_MS;
+    const { sightings, incomplete, counts } = await searchPositions({ bbox }, time - MAX_FIX_AGE_MS, time, isChecked ? "none" : "nearest");
+    if (!isChecked) this.#incompleteCheck = { seekCount, time, warning: describeIncomplete(incomplete, counts, 0) };
     this.#searchedBox = bbox;
     /** @type {Unit[]} */
     const units = sightings.map((position) =>
       ({ id: position.camera, name: position.name, position, fixTime: Date.parse(position.time), color: "accent", fixAge: "", ...projectPosition(position) }));
-    if (seekCount === playback.seekCount) this.#setUnits(units, describeIncomplete(incomplete, 0), time);
+    if (seekCount === playback.seekCount) this.#setUnits(units, this.#incompleteCheck.warning, time);
   }
 
   /**
