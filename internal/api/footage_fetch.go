@@ -102,7 +102,7 @@ func (s *Server) commitFetches(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case fetch := <-s.fetches:
-			if _, _, err := s.Upload.AddRequest(ctx, fetch.camera, fetch.Request, 0); err != nil && ctx.Err() == nil {
+			if _, _, err := s.Upload.AddRequest(ctx, fetch.camera, fetch.Request); err != nil && ctx.Err() == nil {
 				s.droppedFetches.Inc()
 				s.Logger.Debug("cannot request footage that is still on the camera", "camera", fetch.camera, "error", err)
 			}

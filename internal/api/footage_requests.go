@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -16,25 +15,19 @@ import (
 const (
 	requestFootageAction = "footage.request"
 	cancelRequestAction  = "footage.request_cancel"
-	// maxViewerRequestTime limits the open requests of an account with the viewer role, on all cameras together.
-	maxViewerRequestTime = time.Hour
 )
 
 func (s *Server) requestFootage(c *call, period client.TimeRange) (client.FootageRequest, error) {
-	if period.Start == 0 {
-		return client.FootageRequest{}, apierror.Errorf(apierror.Invalid, "start is required")
+	if period.Start == 0 || period.End == 0 {
+		return client.FootageRequest{}, apierror.Errorf(apierror.Invalid, "start and end are required")
 	}
 	c.query.checkPeriod(period)
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return client.FootageRequest{}, err
 	}
-	var maxTotal time.Duration
-	if c.requireRole(supervisor) != nil {
-		maxTotal = maxViewerRequestTime
-	}
 	request, isNew, err := s.Upload.AddRequest(c.ctx, camera.ID,
-		upload.Request{TimeRange: period, Origin: upload.OriginDirect, RequestedBy: c.principal.Name}, maxTotal)
+		upload.Request{TimeRange: period, Origin: upload.OriginDirect, RequestedBy: c.principal.Name, IsLimited: c.requireRole(supervisor) != nil})
 	if err != nil {
 		return client.FootageRequest{}, err
 	}

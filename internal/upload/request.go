@@ -19,6 +19,10 @@ const (
 	// MaxOpenRequests applies to each camera. Replays may have half of them, so that they never exclude an export.
 	MaxOpenRequests = 16
 	maxOpenReplays  = MaxOpenRequests / 2
+	// maxLimitedRequests leaves half of the other slots to supervisors, exports and alerts.
+	maxLimitedRequests = (MaxOpenRequests - maxOpenReplays) / 2
+	// maxLimitedTotal limits the length of such an account's open direct requests, on all cameras together.
+	maxLimitedTotal = time.Hour
 	// MaxRequestLength is the longest period of a request.
 	MaxRequestLength = 7 * 24 * time.Hour
 	// MaxReplayLength is the part of a replay that it requests.
@@ -58,6 +62,8 @@ type Request struct {
 	Origin      Origin          `json:"origin"`
 	RequestedBy string          `json:"requested_by"`
 	RequestedAt media.Timestamp `json:"requested_at"`
+	// IsLimited marks a direct request of an account with few rights. Such requests can take only part of a camera's slots.
+	IsLimited bool `json:"limited,omitempty"`
 	// CompletedAt is when the camera had no footage of the period left, or zero.
 	CompletedAt media.Timestamp `json:"completed_at,omitzero"`
 }
@@ -137,9 +143,8 @@ func (s *Service) sumOpenRequests(user string) (total time.Duration) {
 }
 
 // AddRequest stores request, for which it chooses ID and RequestedAt, and whose End it limits to the present. If another request
-// makes it redundant, it returns that one, and isNew is false. So a repeated call has no further effect. maxTotal, unless it is 0,
-// limits the length of the user's open direct requests.
-func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request Request, maxTotal time.Duration) (result Request, isNew bool, err error) {
+// makes it redundant, it returns that one, and isNew is false. So a repeated call has no further effect.
+func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request Request) (result Request, isNew bool, err error) {
 	request.ID, request.RequestedAt = rand.Uint32N(math.MaxInt32)+1, s.config.Now()
 	if request.Start >= request.RequestedAt {
 		return Request{}, false, apierror.Errorf(apierror.Invalid, "start %s is in the future", request.Start)
@@ -159,9 +164,9 @@ func (s *Service) AddRequest(ctx context.Context, camera media.CameraID, request
 			result = requests[index]
 			return nil, errUnchanged
 		}
-		if length := request.End.Sub(request.Start); maxTotal > 0 && s.sumOpenRequests(request.RequestedBy)+length > maxTotal {
+		if length := request.End.Sub(request.Start); request.IsLimited && s.sumOpenRequests(request.RequestedBy)+length > maxLimitedTotal {
 			return nil, apierror.Errorf(apierror.Forbidden, "your role may have open requests for %.0f minutes of footage in all, which %v more would exceed; "+
-				"request less, cancel a request, or ask a supervisor", maxTotal.Minutes(), length.Round(time.Second))
+				"request less, cancel a request, or ask a supervisor", maxLimitedTotal.Minutes(), length.Round(time.Second))
 		}
 		result = request
 		return appendRequest(requests, request)
@@ -191,6 +196,10 @@ func appendRequest(requests []Request, added Request) ([]Request, error) {
 		requests = slices.DeleteFunc(requests, func(request Request) bool { return isOpenReplay(request) && request.RequestedBy == added.RequestedBy })
 	}
 	requests = dropOldest(append(requests, added), isOpenReplay, maxOpenReplays)
+	if added.IsLimited && countRequests(requests, func(request Request) bool { return request.IsOpen() && request.IsLimited }) > maxLimitedRequests {
+		return nil, apierror.Errorf(apierror.Conflict, "the camera has reached its limit of %d open footage requests of viewers; "+
+			"wait for one, cancel one, or ask a supervisor", maxLimitedRequests)
+	}
 	if countRequests(requests, Request.IsOpen)-countRequests(requests, isOpenReplay) > MaxOpenRequests-maxOpenReplays {
 		return nil, apierror.Errorf(apierror.Conflict, "the camera has reached its limit of %d open footage requests; wait for one, or cancel one",
 			MaxOpenRequests-maxOpenReplays)

@@ -59,7 +59,7 @@ func (f *fixture) newRequest(origin Origin, user string, age, length time.Durati
 
 func (f *fixture) addRequest(t *testing.T, camera media.CameraID, request Request) Request {
 	t.Helper()
-	added, _, err := f.AddRequest(t.Context(), camera, request, 0)
+	added, _, err := f.AddRequest(t.Context(), camera, request)
 	require.NoError(t, err)
 	return added
 }
@@ -131,19 +131,26 @@ func TestPlayerRenewsItsRequestBeforeItsEnd(t *testing.T) {
 
 func TestRequestLimits(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		add := func(camera media.CameraID, request Request, maxTotal time.Duration) error {
-			_, _, err := f.AddRequest(t.Context(), camera, request, maxTotal)
+		add := func(camera media.CameraID, request Request, isLimited bool) error {
+			request.IsLimited = isLimited
+			_, _, err := f.AddRequest(t.Context(), camera, request)
 			return err
 		}
-		assert.ErrorContains(t, add(1, f.newRequest(OriginDirect, "a", -time.Second, time.Minute), 0), "in the future")
-		assert.ErrorContains(t, add(1, f.newRequest(OriginDirect, "a", 200*time.Hour, 199*time.Hour), 0), "7 days")
+		assert.ErrorContains(t, add(1, f.newRequest(OriginDirect, "a", -time.Second, time.Minute), false), "in the future")
+		assert.ErrorContains(t, add(1, f.newRequest(OriginDirect, "a", 200*time.Hour, 199*time.Hour), false), "7 days")
 		assert.Equal(t, f.start, f.addRequest(t, 2, f.newRequest(OriginDirect, "a", 40*time.Minute, 1000*time.Hour)).End)
-		assert.ErrorContains(t, add(3, f.newRequest(OriginDirect, "a", time.Hour, 21*time.Minute), time.Hour), "60 minutes")
-		require.NoError(t, add(2, f.newRequest(OriginDirect, "a", 40*time.Minute, 40*time.Minute), time.Hour), "a repetition adds nothing")
+		assert.ErrorContains(t, add(3, f.newRequest(OriginDirect, "a", time.Hour, 21*time.Minute), true), "60 minutes")
+		require.NoError(t, add(2, f.newRequest(OriginDirect, "a", 40*time.Minute, 40*time.Minute), true), "a repetition adds nothing")
+
+		for index := range time.Duration(maxLimitedRequests) {
+			require.NoError(t, add(4, f.newRequest(OriginDirect, "b", (1+index)*time.Minute, time.Second), true))
+		}
+		assert.ErrorContains(t, add(4, f.newRequest(OriginDirect, "c", time.Hour, time.Second), true), "requests of viewers")
+		require.NoError(t, add(4, f.newRequest(OriginExport, "d", time.Hour, time.Second), false))
 
 		for index := range time.Duration(50) {
 			f.addRequest(t, 1, f.newRequest(OriginReplay, fmt.Sprint(index), time.Hour, time.Minute))
-			err := add(1, f.newRequest(OriginDirect, "a", (1+index)*time.Hour, time.Minute), 0)
+			err := add(1, f.newRequest(OriginDirect, "a", (1+index)*time.Hour, time.Minute), false)
 			if index < MaxOpenRequests-maxOpenReplays {
 				require.NoError(t, err)
 			} else {
