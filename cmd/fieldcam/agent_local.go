@@ -121,9 +121,23 @@ func addAgentStatusRows(table textTable, status control.Status) {
 	table.addRow("Backlog", fmt.Sprintf("%s in %d frames; %d withheld, %d refused, %d lost",
 		formatByteCount(int64(status.BacklogBytes)), status.BacklogFrames, status.WithheldFrames, status.RefusedFrames, status.LostFrames))
 	table.addRow("Spool", formatByteCount(status.SpoolBytes)+" of "+formatByteCount(status.SpoolLimitBytes))
+	addAgentUploadRows(table, status.UploadState)
 	for _, orphan := range status.OrphanedSpools {
 		table.addRow("Not uploading", fmt.Sprintf("%s of %s, which is not configured; run fieldcam agent --upload-only --spool-dir %q with its key",
 			formatByteCount(orphan.BacklogBytes), orphan.Camera, orphan.Directory))
+	}
+}
+
+func addAgentUploadRows(table textTable, upload control.UploadState) {
+	if upload.Deferral != "" {
+		table.addRow("Upload", joinConditions(
+			[]string{"on demand by " + upload.Deferral, "idle", "uploading anyway: " + upload.Override}, true, upload.IsIdle, upload.Override != ""))
+	}
+	if upload.RequestedBytes > 0 {
+		table.addRow("Requested", formatByteCount(upload.RequestedBytes)+" left")
+	}
+	for _, budget := range upload.Budgets {
+		table.addRow("Budget of "+budget.Name, formatByteCount(budget.UsedBytes)+" of "+formatByteCount(budget.LimitBytes)+" this month")
 	}
 }
 

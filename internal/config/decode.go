@@ -191,8 +191,8 @@ func describeType(target reflect.Type) string {
 	if target == reflect.TypeFor[time.Duration]() {
 		return "a duration with a unit, such as 30s, 5m, 16h or 3d"
 	}
-	if target == reflect.TypeFor[SpoolLimit]() {
-		return spoolLimitForm
+	if target == reflect.TypeFor[ByteSize]() {
+		return byteSizeForm
 	}
 	if target == reflect.TypeFor[DSCP]() {
 		return dscpForm

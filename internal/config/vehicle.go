@@ -28,10 +28,10 @@ const (
 
 const (
 	maxVehicleCameras = 16
-	// minSpoolLimit catches a limit that was typed without its unit.
-	minSpoolLimit  = 1_000_000
-	spoolLimitForm = "a size of at least 1MB, such as 32GB"
-	dscpForm       = "a number from 0 to 63, such as 34 for AF41"
+	// minByteSize catches a limit that was typed without its unit.
+	minByteSize  = 1_000_000
+	byteSizeForm = "a size of at least 1MB, such as 32GB"
+	dscpForm     = "a number from 0 to 63, such as 34 for AF41"
 )
 
 // A camera's name is part of the name of its socket.
@@ -46,9 +46,10 @@ type Vehicle struct {
 	// Without Modems, one path follows the routing table.
 	Modems []Modem `yaml:"modems"`
 	// GPSDAddress is the "host:port" of gpsd, or empty to record no position.
-	GPSDAddress string     `yaml:"gpsd"`
-	SpoolLimit  SpoolLimit `yaml:"spool_limit"`
-	DSCP        DSCP       `yaml:"dscp"`
+	GPSDAddress string `yaml:"gpsd"`
+	// SpoolLimit is the most bytes that the cameras' spools take together.
+	SpoolLimit ByteSize `yaml:"spool_limit"`
+	DSCP       DSCP     `yaml:"dscp"`
 }
 
 // Camera is one camera of a vehicle.
@@ -89,15 +90,12 @@ func (m *Modem) UnmarshalText(text []byte) error {
 // ByteSize is a limit of at least 1 MB, or 0 for the default.
 type ByteSize int64
 
-// SpoolLimit is the most bytes that a vehicle's spools take together.
-type SpoolLimit = ByteSize
-
 // UnmarshalText reads a size such as "32GB".
 func (l *ByteSize) UnmarshalText(text []byte) error {
 	limit, err := humanize.ParseBytes(string(text))
 	// ParseBytes ignores commas, and would read "1,5GB" as 15 GB.
-	if err != nil || limit < minSpoolLimit || slices.Contains(text, ',') {
-		return errors.New("expected " + spoolLimitForm)
+	if err != nil || limit < minByteSize || slices.Contains(text, ',') {
+		return errors.New("expected " + byteSizeForm)
 	}
 	*l = ByteSize(min(limit, math.MaxInt64))
 	return nil

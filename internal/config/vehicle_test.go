@@ -22,10 +22,16 @@ func TestVehicleFileAcceptsBothFormsOfAModem(t *testing.T) {
 	vehicle, err := loadVehicleText(t, "\ufeffspool_limit: 32 gb\r\nmodems:\r\n- wwan0\r\n- interface: wlan0\r\n  unmetered: Yes\r\n"+frontCamera)
 	require.NoError(t, err)
 	assert.Equal(t, DefaultDSCP, vehicle.DSCP)
-	assert.Equal(t, SpoolLimit(32e9), vehicle.SpoolLimit)
+	assert.Equal(t, ByteSize(32e9), vehicle.SpoolLimit)
 	assert.Equal(t, []Modem{{Interface: "wwan0"}, {Interface: "wlan0", IsUnmetered: true}}, vehicle.Modems)
 	assert.Equal(t, "secret", vehicle.Cameras[0].Key)
 	assert.Equal(t, "rtsp://user:p#ss@camera/main", vehicle.Cameras[0].Source)
+}
+
+func TestVehicleFileGivesAModemItsMonthlyBudget(t *testing.T) {
+	vehicle, err := loadVehicleText(t, frontCamera+"modems: [{interface: wwan0, monthly_budget: 20GB}]")
+	require.NoError(t, err)
+	assert.Equal(t, []Modem{{Interface: "wwan0", MonthlyBudget: 20e9}}, vehicle.Modems)
 }
 
 func TestDefaultMinimumBitrateDoesNotExceedTheMaximum(t *testing.T) {
@@ -44,16 +50,18 @@ func TestVehicleFileProblemsOmitTheSourcePassword(t *testing.T) {
 
 func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                                     "cameras: 0 cameras are listed",
-		frontCamera + "  lowsource: x":         `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
-		frontCamera + "  source_delay: 300":    ":5: cameras[0].source_delay: expected a duration from 0s to 2.5s",
-		frontCamera + "  gpsd: x":              "it belongs at the top level",
-		frontCamera + "  key: x":               ":5: cameras[0].key: give exactly one",
-		frontCamera + "- name: Front":          `:5: cameras[1].name: another camera is named "Front"`,
-		frontCamera + "- name: ../rear":        `:5: cameras[1].name: expected 1 to 32 letters`,
-		frontCamera + "- key_file: missing":    ":5: cameras[1].key_file: read the stream key",
-		frontCamera + "spool_limit: 32":        ":5: spool_limit: expected a size",
-		frontCamera + "spool_limit: 1,5GB":     ":5: spool_limit: expected a size",
+		"":                                  "cameras: 0 cameras are listed",
+		frontCamera + "  lowsource: x":      `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
+		frontCamera + "  source_delay: 300": ":5: cameras[0].source_delay: expected a duration from 0s to 2.5s",
+		frontCamera + "  gpsd: x":           "it belongs at the top level",
+		frontCamera + "  key: x":            ":5: cameras[0].key: give exactly one",
+		frontCamera + "- name: Front":       `:5: cameras[1].name: another camera is named "Front"`,
+		frontCamera + "- name: ../rear":     `:5: cameras[1].name: expected 1 to 32 letters`,
+		frontCamera + "- key_file: missing": ":5: cameras[1].key_file: read the stream key",
+		frontCamera + "spool_limit: 32":     ":5: spool_limit: expected a size",
+		frontCamera + "spool_limit: 1,5GB":  ":5: spool_limit: expected a size",
+		frontCamera + "modems: [{interface: a0, monthly_budget: 20}]":                    ":5: modems[0].monthly_budget: expected a size",
+		frontCamera + "modems: [{interface: a0, monthly_budget: 20GB, unmetered: true}]": ":5: modems[0].monthly_budget: an unmetered interface has no budget",
 		frontCamera + "dscp: 64":               ":5: dscp: expected a number from 0 to 63",
 		frontCamera + "modems: [{}]":           ":5: modems[0].interface: expected the name",
 		frontCamera + "modems:\n- a0, a1":      `:6: modems[0].interface: expected the name of one network interface`,

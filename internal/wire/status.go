@@ -192,6 +192,9 @@ func ParseAgentStatus(data []byte) (AgentStatus, error) {
 	const maxBacklogBytes = 1 << 46
 	status, err := decodeCBOR[AgentStatus](data)
 	status.BacklogBytes = min(status.BacklogBytes, maxBacklogBytes)
+	if upload := status.Upload; upload != nil && (len(upload.Budgets) != len(status.Modems) || len(upload.Budgets) == 0) {
+		upload.Budgets = nil
+	}
 	if status.Details != nil {
 		for index, backlog := range status.Details.OrphanedBacklogs {
 			status.Details.OrphanedBacklogs[index].Bytes = min(max(backlog.Bytes, 0), maxBacklogBytes)

@@ -35,10 +35,15 @@ type UploadDirective struct {
 	Policy UploadPolicy `cbor:"1,keyasint"`
 	// Requests has the highest priority first.
 	Requests []FootageRequest `cbor:"2,keyasint,omitempty"`
+	// Checksum is the owner's result of ComputeChecksum. The agent echoes it, since it may not know every field.
+	Checksum uint32 `cbor:"3,keyasint,omitempty"`
 }
 
-// ComputeChecksum returns the value of UploadStatus.DirectiveChecksum for d. It is never zero.
-func (d *UploadDirective) ComputeChecksum() uint32 { return max(crc32.ChecksumIEEE(encodeCBOR(d)), 1) }
+// ComputeChecksum covers the other fields of d. It never returns zero.
+func (d UploadDirective) ComputeChecksum() uint32 {
+	d.Checksum = 0
+	return max(crc32.ChecksumIEEE(encodeCBOR(d)), 1)
+}
 
 // DeferralReason says why an agent keeps unwatched footage off its metered modems. Zero means that it does not.
 type DeferralReason uint8

@@ -46,7 +46,7 @@ func (c *Core) applyDirective(now media.Instant, directive *wire.UploadDirective
 		metadata.UploadPolicy, c.upload.nextAgeCheckAt = spool.UploadPolicy(directive.Policy), now
 		c.spool.SetMetadata(metadata)
 	}
-	c.upload.directiveChecksum = directive.ComputeChecksum()
+	c.upload.directiveChecksum = directive.Checksum
 	c.requests.directed = directive.Requests[:min(len(directive.Requests), wire.MaxRequests)]
 	c.listRequests()
 	c.reviewUploads(now)
@@ -60,8 +60,12 @@ func (c *Core) advanceUploads(now media.Instant) {
 	}
 	c.advanceRequests(now)
 	if u := &c.upload; u.overdue != nil && !u.isOverdueMarked && !c.requests.isSearching && !c.spool.AdvanceSearch(u.overdue) {
-		u.isOverdueMarked, u.hasOverdueFrames = true, c.spool.MeasureSearch(u.overdue).SendableFrames > 0
-		c.sender.MarkFramesDue(now, c.spool.AppendSequences(nil, u.overdue))
+		var due []media.SequenceRange
+		for _, sequences := range c.spool.AppendSequences(nil, u.overdue) { // They include future frames if the source has stopped.
+			due = append(due, c.spool.Sendable().Intersect(sequences)...)
+		}
+		u.isOverdueMarked, u.hasOverdueFrames = true, len(due) > 0
+		c.sender.MarkFramesDue(now, due)
 	}
 }
 

@@ -43,11 +43,11 @@ func (s *Spool) MarkAlert(alert *media.Frame) {
 	s.stateDirty = true
 }
 
-// EndAlertPeriods ends the periods of delivered alerts at the cluster time now, and reports whether there was one.
+// EndAlertPeriods ends the open periods at the cluster time now, if no event is left to send, and reports whether there was one.
 func (s *Spool) EndAlertPeriods(now media.Timestamp) (hasChanged bool) {
 	for _, r := range s.state.Runs {
 		for index := range r.AlertMarks {
-			if mark := &r.AlertMarks[index]; mark.DeliveredAt == 0 && len(r.Logs[media.SeriesEvent].pending) == 0 {
+			if mark := &r.AlertMarks[index]; mark.DeliveredAt == 0 && len(s.Sendable().Intersect(media.SeriesEvent.Sequences())) == 0 {
 				mark.DeliveredAt, s.stateDirty, hasChanged = now, true, true
 			}
 		}

@@ -68,7 +68,7 @@ func (r *run) linkLogs() *run {
 }
 
 func (r *run) isEmpty() bool {
-	return !slices.ContainsFunc(r.Logs[:], func(l frameLog) bool { return len(l.segments) > 0 || len(l.Gaps) > 0 })
+	return len(r.AlertMarks) == 0 && !slices.ContainsFunc(r.Logs[:], func(l frameLog) bool { return len(l.segments) > 0 || len(l.Gaps) > 0 })
 }
 
 // allLogs yields every series of every run, oldest run first.

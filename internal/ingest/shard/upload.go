@@ -17,8 +17,7 @@ const (
 
 // uploadState is what a session knows of its agent's uploads.
 type uploadState struct {
-	directive         wire.UploadDirective
-	directiveChecksum uint32
+	directive wire.UploadDirective
 	// agentUpload is from the session's latest status. It is nil before the first, and if the agent follows no directive.
 	agentUpload *wire.UploadStatus
 	// isIdle says that the agent sends only heartbeats.
@@ -48,15 +47,15 @@ func (s *session) readDirective() bool {
 	if getDirective == nil {
 		return false
 	}
-	previous := s.directiveChecksum
+	previous := s.directive.Checksum
 	s.directive = getDirective(s.camera.id)
 	s.directive.Requests = s.directive.Requests[:min(len(s.directive.Requests), wire.MaxRequests)]
-	s.directiveChecksum = s.directive.ComputeChecksum()
-	return s.directiveChecksum != previous
+	s.directive.Checksum = s.directive.ComputeChecksum()
+	return s.directive.Checksum != previous
 }
 
 func (s *session) isDirectiveOutdated() bool {
-	return s.directiveChecksum != 0 && s.agentUpload != nil && s.agentUpload.DirectiveChecksum != s.directiveChecksum
+	return s.directive.Checksum != 0 && s.agentUpload != nil && s.agentUpload.DirectiveChecksum != s.directive.Checksum
 }
 
 // observeUpload takes the upload state from a status that arrived at the cluster time now.

@@ -18,6 +18,7 @@ type camera struct {
 	decrypter     wire.BacklogDecrypter
 	agent         *agent
 	viewer        *viewer
+	upload        uploadControl
 	isCapturing   bool
 	// isChangingKey is set from the start of a revocation or rotation until the agent has the new key.
 	isChangingKey bool

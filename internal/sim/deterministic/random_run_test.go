@@ -53,6 +53,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 			total.UnsealedEpochs += summary.UnsealedEpochs
 			total.Evacuations += summary.Evacuations
 			total.OpenedLinks += summary.OpenedLinks
+			total.CompletedRequests += summary.CompletedRequests
 			total.Revocations += summary.Revocations
 			total.AcknowledgedFrames += summary.AcknowledgedFrames
 			for series := range media.SeriesCount {
@@ -69,7 +70,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed} {
+	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed, RunUploadSeed} {
 		first, err := runSeed(uint64(seed), nil)
 		require.NoError(t, err)
 		second, err := runSeed(uint64(seed), nil)

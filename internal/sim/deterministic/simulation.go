@@ -78,6 +78,7 @@ type Summary struct {
 	Evacuations, OpenedLinks uint64
 	Revocations              uint64
 	AcknowledgedFrames       uint64
+	CompletedRequests        uint64
 	// DeliveredFrames and Gaps are indexed by series.
 	DeliveredFrames, Gaps [media.SeriesCount]uint64
 	// Digest depends on the time and order of every acknowledgement and delivery.

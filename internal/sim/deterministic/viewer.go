@@ -25,6 +25,8 @@ type viewer struct {
 	lastHeardAt media.Instant
 	// ignoresRedirects keeps the viewer on a node that runs.
 	ignoresRedirects bool
+	// isAway keeps the viewer disconnected.
+	isAway bool
 	// subscription resumes after the frames delivered so far.
 	subscription fanout.Subscription
 	// These are the capture times of the newest video and audio delivered.
@@ -49,6 +51,7 @@ func (v *viewer) getPictureAge() time.Duration { return v.camera.sim.now.Sub(v.p
 func (v *viewer) pollConnection() {
 	s := v.camera.sim
 	switch {
+	case v.isAway:
 	case v.process == nil || v.process.node.process != v.process:
 		v.connectToNode(s.drawNode())
 	case v.process.node.pauses > 0:
