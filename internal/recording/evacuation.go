@@ -123,7 +123,7 @@ func (m *monitor) countRemainingNodes() (count int) {
 	return count
 }
 
-// CheckEvacuation returns the status of node, after it has waited a few rounds for a comparison of the present nodes.
+// CheckEvacuation returns the status of node, after it has waited a few rounds for a comparison of the present nodes, or for the end of a drain.
 func (s *Service) CheckEvacuation(ctx context.Context, node mesh.NodeID) NodeStatus {
 	status, err := s.endpoints.evacuation.callSubcluster(ctx, s.nodes.GetSubcluster(node), node)
 	if err != nil {
@@ -139,7 +139,10 @@ func (s *Service) handleEvacuation(ctx context.Context, node mesh.NodeID) (NodeS
 		if index := slices.IndexFunc(nodes, func(other NodeStatus) bool { return other.Node == uint16(node) }); index >= 0 {
 			status = nodes[index]
 		}
-		if status.EvacuationBlocker != blockerComparison || time.Since(start) > maxRoundCount*s.config.InventoryInterval ||
+		// Another node may already have reported the end of the drain.
+		info, _ := s.nodes.Get(node)
+		mayBeOutdated := status.EvacuationBlocker == blockerComparison || !info.IsServing() && !status.Evacuated && !status.IsEvacuationStuck
+		if !mayBeOutdated || time.Since(start) > maxRoundCount*s.config.InventoryInterval ||
 			wait.Sleep(ctx, partitionPollInterval) != nil {
 			return status, nil
 		}
