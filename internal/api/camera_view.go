@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -142,5 +141,9 @@ func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.
 func writeViewUpdate(ctx context.Context, conn *websocket.Conn, update *directory.ViewUpdate) error {
 	ctx, cancel := context.WithTimeout(ctx, viewWriteTimeout)
 	defer cancel()
-	return wsjson.Write(ctx, conn, update)
+	text, err := update.Encode()
+	if err != nil {
+		return err
+	}
+	return conn.Write(ctx, websocket.MessageText, text)
 }

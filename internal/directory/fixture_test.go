@@ -242,7 +242,7 @@ func (c *testConsole) waitUntil(description string, isMet func() bool) {
 	c.t.Helper()
 	for timeout := time.After(testTimeout); ; {
 		built, updated := c.view.BuildUpdate()
-		text, err := json.Marshal(built)
+		text, err := built.Encode()
 		require.NoError(c.t, err)
 		var update client.CameraViewUpdate
 		require.NoError(c.t, json.Unmarshal(text, &update))

@@ -22,6 +22,9 @@ const (
 	cellLifetime      = 500 * time.Millisecond
 	maxCellCacheBytes = 16 << 20
 	unitSize          = 25
+
+	rowRefreshInterval   = 10 * time.Second
+	rowBacklogResolution = 2_000_000
 )
 
 // followRequest names all that a node's consoles show. The index node keeps no state for it.
@@ -44,15 +47,34 @@ type areaRequest struct {
 }
 
 type followResponse struct {
-	Identity uint64
-	Version  version
-	// Descriptions has a client.Camera in JSON for each camera.
-	Descriptions map[media.CameraID][]byte `cbor:",omitempty"`
+	Identity     uint64
+	Version      version
+	Descriptions map[media.CameraID]description `cbor:",omitempty"`
 	// Areas is indexed like the request's.
 	Areas []areaResponse
 	// Units has the units of all areas that are new to the caller or have changed, each once.
 	Units    []byte    `cbor:",omitempty"`
 	Overview *Overview `cbor:",omitempty"`
+}
+
+// description is a client.Camera on its way to the consoles.
+type description struct {
+	_ struct{} `cbor:",toarray"`
+	// Text is its JSON, or nil if it has a time out of range.
+	Text []byte
+	// RowDigest changes when a row of the camera list needs Text: not with each contact, position or byte of backlog, but at
+	// least every rowRefreshInterval of contact.
+	RowDigest uint64
+}
+
+func encodeDescription(camera client.Camera) description {
+	text, _ := json.Marshal(camera)
+	// The ID spreads the cameras' refreshes over the interval.
+	interval := media.Timestamp(rowRefreshInterval.Microseconds())
+	camera.LastContact = (camera.LastContact + media.Timestamp(camera.ID)*interval/16) / interval
+	camera.LastVideo, camera.Position, camera.PositionTime, camera.BacklogBytes = 0, nil, 0, camera.BacklogBytes/rowBacklogResolution
+	rowText, _ := json.Marshal(camera)
+	return description{Text: text, RowDigest: maphash.Bytes(digestSeed, rowText)}
 }
 
 type areaResponse struct {
@@ -99,9 +121,9 @@ func (d *Directory) answerFollow(request followRequest) (response followResponse
 			response.Overview = d.buildOverview(rows)
 		}
 	})
-	response.Descriptions = make(map[media.CameraID][]byte, len(described))
+	response.Descriptions = make(map[media.CameraID]description, len(described))
 	for _, camera := range described {
-		response.Descriptions[camera.ID], _ = json.Marshal(d.DescribeLocally(camera)) // A time out of range leaves the camera out.
+		response.Descriptions[camera.ID] = encodeDescription(d.DescribeLocally(camera))
 	}
 	return response
 }

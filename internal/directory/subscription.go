@@ -24,10 +24,10 @@ const (
 
 // followedCamera is a camera that some view lists.
 type followedCamera struct {
-	// description is a client.Camera in JSON, or nil if the index node knows no such camera. It is replaced, never modified.
-	description []byte
-	// changedAt is the round of the last change, or 0 before the first response.
-	changedAt, usedAt round
+	// Text is nil if the index node knows no such camera. It is replaced, never modified.
+	description
+	// changedAt is the round of the last change, or 0 before the first response. rowChangedAt is that of the last change of RowDigest.
+	changedAt, rowChangedAt, usedAt round
 }
 
 // followedUnit is a camera in an area that some view shows.
@@ -169,8 +169,11 @@ func (s *subscription) applyResponse(request *followRequest, areas []*followedAr
 	}
 	for _, id := range slices.Concat(request.NewCameras, request.Cameras) {
 		camera := s.cameras[id]
-		if description := response.Descriptions[id]; camera.changedAt == 0 || description != nil && !bytes.Equal(description, camera.description) {
-			camera.description, camera.changedAt = description, s.round
+		if next := response.Descriptions[id]; camera.changedAt == 0 || next.Text != nil && !bytes.Equal(next.Text, camera.Text) {
+			if next.RowDigest != camera.RowDigest {
+				camera.rowChangedAt = s.round
+			}
+			camera.description, camera.changedAt = next, s.round
 		}
 	}
 	for unit, parseErr := range parseUnits(response.Units) {

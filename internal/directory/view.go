@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 	"strings"
@@ -13,18 +12,6 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
-
-// ViewUpdate encodes as a client.CameraViewUpdate. It has the JSON that all views share in place of two fields.
-type ViewUpdate struct {
-	client.CameraViewUpdate
-	Cameras []json.RawMessage `json:"cameras,omitempty"`
-	Cells   json.RawMessage   `json:"cells,omitempty"`
-}
-
-// IsEmpty reports whether u is only a heartbeat.
-func (u *ViewUpdate) IsEmpty() bool {
-	return len(u.Cameras)+len(u.RemovedCameras)+len(u.Units)+len(u.RemovedUnits)+len(u.Cells) == 0 && u.Page == nil && u.Groups == nil && !u.Complete
-}
 
 // sentUnit is a unit that a console has.
 type sentUnit struct {
@@ -183,9 +170,18 @@ func (v *View) addPage(s *subscription, update *ViewUpdate) {
 
 func (v *View) addCameras(s *subscription, update *ViewUpdate, needsCheck bool) {
 	ids := v.listCameras()
-	for _, id := range ids {
-		if camera := s.cameras[id]; camera != nil && camera.description != nil && camera.changedAt != v.sentCameras[id] && v.findAllowed(id) != nil {
-			v.sentCameras[id], update.Cameras = camera.changedAt, append(update.Cameras, camera.description)
+	isByDistance := v.sentPage != nil && v.sentPage.Search.Near != 0
+	for position, id := range ids {
+		camera := s.cameras[id]
+		if camera == nil || camera.Text == nil {
+			continue
+		}
+		changedAt := camera.changedAt
+		if position >= len(v.request.Cameras) && !isByDistance {
+			changedAt = camera.rowChangedAt
+		}
+		if changedAt > v.sentCameras[id] && v.findAllowed(id) != nil {
+			v.sentCameras[id], update.cameras = camera.changedAt, append(update.cameras, camera.Text)
 		}
 	}
 	if !needsCheck && update.Page == nil {
@@ -210,9 +206,9 @@ func (v *View) addArea(s *subscription, update *ViewUpdate, needsCheck bool) {
 	}
 	isReplaced := area != v.sentArea || area.changedAt > v.sentRound
 	if isReplaced && area.cells != nil {
-		update.Cells, v.hasCells = area.cells, true
+		update.cells, v.hasCells = area.cells, true
 	} else if area.cells == nil && v.hasCells {
-		update.Cells, v.hasCells = json.RawMessage("[]"), false
+		update.cells, v.hasCells = []byte("[]"), false
 	}
 	visitsAll := isReplaced || needsCheck
 	v.listing++

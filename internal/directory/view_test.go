@@ -62,6 +62,26 @@ func TestConsoleGetsOnlyTheChangesOfWhatItShows(t *testing.T) {
 	})
 }
 
+func TestRowOfTheListIsSentForChangesThatItShows(t *testing.T) {
+	camera := client.Camera{ID: 16, State: client.CameraLive, LastContact: 1e6, BacklogBytes: 100, Position: &depot, PositionTime: 1}
+	for name, test := range map[string]struct {
+		change    func(*client.Camera)
+		isChanged bool
+	}{
+		"next report": {func(c *client.Camera) {
+			c.LastContact, c.LastVideo, c.BacklogBytes, c.Position, c.PositionTime = 2e6, 2e6, 200, &farAway, 2
+		}, false},
+		"later contact": {func(c *client.Camera) { c.LastContact = 11e6 }, true},
+		"backlog":       {func(c *client.Camera) { c.BacklogBytes = 3e6 }, true},
+		"state":         {func(c *client.Camera) { c.State = client.CameraWeakLink }, true},
+		"error":         {func(c *client.Camera) { c.SourceError = "timeout" }, true},
+	} {
+		changed := camera
+		test.change(&changed)
+		assert.Equal(t, test.isChanged, encodeDescription(camera).RowDigest != encodeDescription(changed).RowDigest, name)
+	}
+}
+
 func TestConsoleGetsNoCameraOutsideItsGroups(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 4)
