@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/client/apierror"
@@ -18,6 +19,8 @@ const (
 	// hedgeDelay is the time after which an idempotent request is also sent to the next node. A
 	// paused node accepts connections and never answers.
 	hedgeDelay = 300 * time.Millisecond
+	// maxProbedNodes is how many nodes compete for that request. While a third of all hang, all of them do once in 700 times.
+	maxProbedNodes = 6
 	// fallbackDelay is how long the last node has to answer before a marked answer of another is used.
 	fallbackDelay = time.Second
 )
@@ -78,6 +81,7 @@ func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
 		}
 		select {
 		case <-hedge:
+			answer, baseURLs = c.selectResponsiveNode(ctx, &attempts, baseURLs)
 		case <-giveUp:
 			attempts.cancelRunning()
 		case result := <-attempts.results:
@@ -95,6 +99,32 @@ func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
 		return attempt{err: attempts.failures[0]}
 	}
 	return attempt{err: errors.Join(attempts.failures...)}
+}
+
+// selectResponsiveNode moves the first of baseURLs to answer a health check to their front. A whole site can hang, and a request to each
+// of its nodes in turn would cost hedgeDelay. It returns at once if a running attempt ends, with that attempt if it is conclusive.
+func (c *Client) selectResponsiveNode(ctx context.Context, attempts *attemptSet, baseURLs []string) (answer *attempt, _ []string) {
+	if len(baseURLs) <= 2 {
+		return nil, baseURLs
+	}
+	// The nodes of one site are often adjacent.
+	probed := make([]string, min(len(baseURLs), maxProbedNodes))
+	for i := range probed {
+		probed[i] = baseURLs[i*len(baseURLs)/len(probed)]
+	}
+	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
+	defer cancel()
+	found := make(chan string, 1)
+	go func() { found <- c.findNodeWithQuorum(ctx, probed) }()
+	select {
+	case result := <-attempts.results:
+		cancel()
+		<-found
+		return attempts.addResult(result, true), baseURLs
+	case baseURL := <-found:
+		index := max(slices.Index(baseURLs, baseURL), 0)
+		return nil, slices.Concat(baseURLs[index:], baseURLs[:index])
+	}
 }
 
 func (c *Client) acceptAnswer(answer *attempt) {

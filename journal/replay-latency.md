@@ -23,3 +23,8 @@ starting replays. A single replay never waits.
 
 Replay also fetched every camera's status first, to classify gaps. It now does so only when a gap depends on it. The
 benchmark does not include that fetch, so its gain by itself is not known. With all changes, `disk-loss` took 79 ms.
+
+## While a site hangs
+
+In `region`, the slowest replays took 1,210 ms. The nodes were not the cause. A client whose first node hung tried one more node every 300 ms, and a third of them hung. Sending
+the request itself to several at once would multiply the work of every slow search. The client now races health checks to six nodes, and sends the request to the first that answers.
