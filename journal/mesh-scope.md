@@ -26,7 +26,7 @@ The voters report every node's state to all nodes when it changes, so that `stat
 | all | 79 | 50 |
 | the mesh | 27 | 18 |
 
-The write of a heartbeat is nearly half of the mesh's idle part, and its CBOR under a fifth. Slower heartbeats on outside links would save about 15 millicores a
+The write of a heartbeat is two fifths of the mesh's idle part, and its CBOR a fifth. Slower heartbeats on outside links would save about 15 millicores a
 node, which is 3% of a node that uses half a core. An outside edge copies an agent's probes to the replica once the owner is late, so that would cost failover
 time. They stay at 50 ms.
 

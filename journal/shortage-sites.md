@@ -16,7 +16,7 @@ The test is a closed loop of 18 controllers behind one queue at 60% of their loa
 | version | result |
 | --- | --- |
 | Merge all samples | Totals are an interval older, so the merged delay stopped growing when they arrived, and the test for a growing queue failed. A link was found after 1.2 s. |
-| Leave out the delays of a subcluster that is congested too | 0.8 s. For everything and for a site, the scopes of single nodes still started first, over 100 of them. |
+| Leave out the delays of a subcluster that is congested too | The first nodes found it after 0.8 s, and the last after 1.2 s. For everything and for a site, the scopes of single nodes still started first, over 100 of them. |
 | A node's scope starts the widest scope whose delay, less its spread, is enough | Right for everything. Nodes of other sites saw a wide spread, from the reports' ages, and kept 20 node scopes. |
 | The same without the spread | One scope in each case, with a queue under 300 ms and the link over 85% used. |
 

@@ -31,6 +31,13 @@ without a picture, 3 s were the power failure, and 3 s the coordinator's wait fo
 Voter-only nodes were always preferred. With one site and two witnesses left, the witnesses then had two of three votes, and their loss would have stopped failover
 while every recording node ran. A domain with no serving node now gets a further vote last.
 
+## Subclusters
+
+Voters were chosen by ID within a domain, so most could be in one subcluster, whose overload would then have ended the quorum that must evacuate it. A term in
+the greedy ranking could have undone its own result in the next round. Voters are instead exchanged afterward, within a domain, while that strictly lowers the imbalance.
+With several exchanges at once the plan cycled, which the property test found: the first of them alone can be no gain, so its new voter was removed again. Now one ends before the next starts.
+Two subclusters have three voters each, so there the loss of a whole subcluster still ends the quorum.
+
 ## etcd and proxies
 
 With `HTTPS_PROXY` set, no leader was elected. etcd builds its peer transport with `http.ProxyFromEnvironment`, keeps it private, and has no setting. That function

@@ -168,7 +168,39 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 			domainCounts[best.FailureDomain]++
 		}
 	}
+	s.spreadOverSubclusters(chosen, candidates)
 	return chosen
+}
+
+// spreadOverSubclusters exchanges one of chosen for one of others in the same domain, if that lowers the imbalance between the
+// subclusters. The quorum then outlasts the overload or failure of one. An exchange ends, with a removal, before the next starts.
+func (s LeaderState) spreadOverSubclusters(chosen map[control.NodeID]bool, others []control.NodeInfo) {
+	isMember := func(node control.NodeInfo) bool {
+		_, exists := s.findMember(node.ID)
+		return exists
+	}
+	if slices.ContainsFunc(others, isMember) {
+		others = control.FilterNodes(others, isMember)
+	}
+	voters := control.FilterNodes(s.Nodes, func(node control.NodeInfo) bool { return chosen[node.ID] && !node.VoterOnly })
+	voterCounts := map[control.SubclusterID]int{}
+	for _, voter := range voters {
+		voterCounts[voter.Subcluster]++
+	}
+	var bestAdded, bestRemoved control.NodeID
+	bestDifference := 1
+	for _, added := range others {
+		for _, removed := range slices.Backward(voters) {
+			difference := voterCounts[removed.Subcluster] - voterCounts[added.Subcluster]
+			if removed.FailureDomain == added.FailureDomain && !added.VoterOnly && difference > bestDifference {
+				bestAdded, bestRemoved, bestDifference = added.ID, removed.ID, difference
+			}
+		}
+	}
+	if bestAdded != 0 {
+		delete(chosen, bestRemoved)
+		chosen[bestAdded] = true
+	}
 }
 
 func (s LeaderState) isAvailable(node control.NodeID) bool {

@@ -135,6 +135,7 @@ func TestPlanConvergesAndKeepsTheQuorum(t *testing.T) {
 				s.restartNode(node.ID)
 			default:
 				node.FailureDomain = fmt.Sprint(random.IntN(4))
+				node.Subcluster = control.SubclusterID(seed / 100 * uint64(node.ID) % 3)
 			}
 			s.applyAllSteps(t)
 			require.True(t, IsSettled(s.Nodes, s.Nodes, s.Members), "seed %d", seed)

@@ -1,6 +1,7 @@
 package voters
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -30,6 +31,29 @@ func TestSixVotersNeedThreeDomainsWithTwoNodes(t *testing.T) {
 		"aabbcc": "aabbcc", "aaaaabbbbbccccc": "aabbcc", "aabbccdd": "aabbcd", "aaabbbc": "aabbc", "aaabbb": "aaabb", "abc": "abc",
 	} {
 		assert.Equal(t, expected, newLeaderState(splitDomains(domains)...).applyAndListDomains(t), "nodes in %s", domains)
+	}
+}
+
+func TestVotersSpreadOverSubclustersAndThenStay(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s := newLeaderState(splitDomains(strings.Repeat("abc", 9))...)
+		if seed%2 == 0 {
+			s = newLeaderState(make([]string, 27)...)
+		}
+		s.applyAllSteps(t)
+		for range 3 {
+			for domainIndex := range 3 {
+				for index, position := range random.Perm(9) {
+					s.Nodes[3*position+domainIndex].Subcluster = control.SubclusterID(index % 3)
+				}
+			}
+			counts := map[control.SubclusterID]int{}
+			for _, id := range s.applyAllSteps(t) {
+				counts[s.Nodes[id-1].Subcluster]++
+				require.LessOrEqual(t, counts[s.Nodes[id-1].Subcluster], 2, "seed %d", seed)
+			}
+		}
 	}
 }
 
