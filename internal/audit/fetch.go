@@ -114,8 +114,10 @@ func (l *Log) catchUp(ctx context.Context, freshness Freshness, required index.C
 		coverage.Unreachable = slices.Compact(coverage.Unreachable)
 	case freshness == Recorded:
 		coverage.Unreachable, err = l.stream.WaitUntilCaughtUp(ctx, index.AllNodes)
-	case freshness == Confirmed || !l.stream.IsMerged():
+	case freshness == Confirmed:
 		coverage.Unreachable, err = l.stream.WaitUntilCaughtUp(ctx, index.IndexNodes)
+	default:
+		err = l.stream.WaitUntilMerged(ctx)
 	}
 	if err == nil {
 		err = l.stream.WaitForCursors(ctx, required)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// demotionPeriod is how long calls try an index node last after it has failed one.
+	// demotionPeriod is how long calls try an index node last after it has failed one, was absent or was chosen. It lags then.
 	demotionPeriod           = 5 * time.Second
 	reachabilityPollInterval = 20 * time.Millisecond
 )
@@ -43,7 +43,7 @@ func (s *Service) Forward(ctx context.Context, attempt func(ctx context.Context,
 			return context.Cause(ctx)
 		}
 		if !errors.Is(err, errUnreachable) {
-			s.failedCalls.Store(node, time.Now())
+			s.demotedAt.Store(node, time.Now())
 		}
 		failure = fmt.Errorf("%w; node %d: %s", failure, node, err.Error())
 	}
@@ -56,22 +56,36 @@ func (s *Service) ReachesIndexNode() bool {
 	return slices.ContainsFunc(s.ListIndexNodes(), s.config.Mesh.IsReachable)
 }
 
+func (s *Service) reachesOtherIndexNode() bool {
+	return slices.ContainsFunc(s.ListIndexNodes(), func(node mesh.NodeID) bool { return node != s.self && s.config.Mesh.IsReachable(node) })
+}
+
+// demoteAbsentNodes demotes the index nodes that are unreachable or not among previous, and this one while it reaches no other.
+func (s *Service) demoteAbsentNodes(members, previous []mesh.NodeID) {
+	for _, node := range members {
+		if !slices.Contains(previous, node) || !s.config.Mesh.IsReachable(node) || (node == s.self && !s.reachesOtherIndexNode()) {
+			s.demotedAt.Store(node, time.Now())
+		}
+	}
+}
+
 func (s *Service) rankIndexNodes() []mesh.NodeID {
 	current := s.membership.Load()
 	ranks := map[mesh.NodeID]int{}
 	for position, node := range current.members {
 		// The remainder spreads the callers over equally good nodes.
 		rank := (position + int(s.self)) % len(current.members)
+		demotedAt, _ := s.demotedAt.Load(node)
+		isDemoted := demotedAt != nil && time.Since(demotedAt.(time.Time)) < demotionPeriod
 		health := s.config.Mesh.GetNodeState(node).Health
-		switch failedAt, _ := s.failedCalls.Load(node); {
-		case failedAt != nil && time.Since(failedAt.(time.Time)) < demotionPeriod:
-			rank += 4 * NodeCount
-		case health.Degraded || health.DiskStalled || health.Stopping:
-			rank += 3 * NodeCount
-		case current.getDomain(node) != current.getDomain(s.self):
-			rank += 2 * NodeCount
-		case node != s.self:
-			rank += NodeCount
+		// A node that returns from an absence finds all three demoted, and is itself the one that lags.
+		for weight, hasPenalty := range []bool{
+			node != s.self, current.getDomain(node) != current.getDomain(s.self), isDemoted && node == s.self,
+			health.Degraded || health.DiskStalled || health.Stopping, isDemoted,
+		} {
+			if hasPenalty {
+				rank += NodeCount << weight
+			}
 		}
 		ranks[node] = rank
 	}

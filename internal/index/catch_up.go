@@ -27,6 +27,8 @@ const (
 const (
 	mergeUnchecked int32 = iota
 	mergeComplete
+	// mergeAlone is complete as far as this node can tell while it reaches no other index node.
+	mergeAlone
 	mergeIncomplete
 )
 
@@ -60,18 +62,30 @@ func (s *Stream) reportBacklog(_ context.Context, request backlogRequest) (Curso
 	return held, err
 }
 
-// IsMerged reports whether this index node has had all changes of the reachable nodes since it became one, or since
-// Reset. A later backlog does not change that.
-func (s *Stream) IsMerged() bool { return s.mergeState.Load() == mergeComplete }
+// IsMerged reports whether this index node has had all changes of the reachable nodes since it became one, since Reset, and since
+// it was last cut off from the other index nodes. A later backlog does not change that.
+func (s *Stream) IsMerged() bool {
+	state := s.mergeState.Load()
+	return state == mergeComplete || (state == mergeAlone && !s.service.reachesOtherIndexNode())
+}
+
+// WaitUntilMerged precedes a read that need not have the latest changes. It returns at once if IsMerged, and is otherwise WaitUntilCaughtUp.
+func (s *Stream) WaitUntilMerged(ctx context.Context) error {
+	if s.IsMerged() {
+		return nil
+	}
+	_, err := s.WaitUntilCaughtUp(ctx, AllNodes)
+	return err
+}
 
 // WaitUntilCaughtUp precedes a read on an index node. It waits until the Store has every change that the nodes of scope
 // had at the call, and otherwise fails with ErrMerging. It returns the nodes that are unreachable or did not answer:
 // the Store may lack changes that only they have. Concurrent callers share their requests.
 func (s *Stream) WaitUntilCaughtUp(ctx context.Context, scope Scope) (unreachable []mesh.NodeID, err error) {
-	switch s.mergeState.Load() {
-	case mergeIncomplete:
+	switch {
+	case s.mergeState.Load() == mergeIncomplete:
 		return nil, ErrMerging
-	case mergeUnchecked:
+	case !s.IsMerged():
 		scope = AllNodes // Former index nodes may have what no present one has.
 	}
 	return s.checks.runCheck(ctx, scope, s.compareWithNodes)
@@ -85,6 +99,7 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 			sources = append(sources, node.ID)
 		}
 	}
+	reachedIndexNode := s.service.reachesOtherIndexNode()
 	origin, head := s.GetHead()
 	required := Cursors{origin: head}
 	fetching, cancel := context.WithTimeout(ctx, catchUpTimeout)
@@ -104,9 +119,13 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 	}
 	switch err = s.WaitForCursors(ctx, required); {
 	case errors.Is(err, ErrMerging):
-		s.mergeState.CompareAndSwap(mergeUnchecked, mergeIncomplete)
+		_ = s.mergeState.CompareAndSwap(mergeUnchecked, mergeIncomplete) || s.mergeState.CompareAndSwap(mergeAlone, mergeIncomplete)
 	case err == nil && scope == AllNodes && s.generation.Load() == request.Generation:
-		s.mergeState.Store(mergeComplete)
+		state := mergeAlone
+		if reachedIndexNode {
+			state = mergeComplete
+		}
+		s.mergeState.Store(state)
 	}
 	return unreachable, err
 }
@@ -140,10 +159,13 @@ func (s *Stream) runMaintenance(ctx context.Context) {
 		if !s.service.IsIndexNode() {
 			s.mergeState.Store(mergeUnchecked)
 			s.dropSyncedChanges()
-		} else if !s.IsMerged() {
-			if _, err := s.config.Store.ReadCursors([]Origin{}); err == nil {
-				_, _ = s.checks.runCheck(ctx, AllNodes, s.compareWithNodes) // It sets mergeState.
-			}
+			continue
+		}
+		if !s.service.reachesOtherIndexNode() {
+			s.mergeState.CompareAndSwap(mergeComplete, mergeAlone)
+		}
+		if _, err := s.config.Store.ReadCursors([]Origin{}); err == nil && !s.IsMerged() {
+			_, _ = s.checks.runCheck(ctx, AllNodes, s.compareWithNodes) // It sets mergeState.
 		}
 	}
 }

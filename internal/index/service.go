@@ -60,8 +60,8 @@ type Service struct {
 	self       mesh.NodeID
 	metrics    metrics
 	membership atomic.Pointer[membership]
-	// failedCalls maps the mesh.NodeID of an index node to the time.Time of the last call that it failed.
-	failedCalls sync.Map
+	// demotedAt maps the mesh.NodeID of an index node to the time.Time of its last demotion.
+	demotedAt   sync.Map
 	stopWatches func()
 	handOver    Call[mesh.NodeID, bool]
 
@@ -115,9 +115,13 @@ func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { s.runSelection(ctx) })
+	members := s.ListIndexNodes()
 	for startedCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, receiverCheckInterval) {
+		previous := members
+		members = s.ListIndexNodes()
+		s.demoteAbsentNodes(members, previous)
 		// With a link, this node's own failure detector judges each index node, and not that of the voters.
-		for _, node := range s.ListIndexNodes() {
+		for _, node := range members {
 			if node != s.self {
 				s.config.Mesh.OpenLink(node)
 			}

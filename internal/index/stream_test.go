@@ -296,3 +296,31 @@ func TestAbsentIndexNodeIsReplacedAtOnceWhenItIsDrained(t *testing.T) {
 		require.Equal(t, []mesh.NodeID{1, 2, 4}, n.getNode(1).service.ListIndexNodes())
 	})
 }
+
+func TestIndexNodeThatReturnsAnswersNoCallFromItsOldCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, "aabbcc")
+		calls := map[mesh.NodeID]index.Call[int, int]{}
+		for id := mesh.NodeID(1); id <= 6; id++ {
+			node := n.getNode(id)
+			calls[id] = index.NewCall(node.service, rpc.Method[int, int]{Path: "/test", MaxRequestBytes: 10}, time.Minute,
+				func(_ context.Context, key int) (int, error) {
+					value, _ := node.table.GetValue(key)
+					return value, nil
+				})
+		}
+		n.cutLinks(3, 1, 2, 4, 5, 6)
+		n.getNode(6).putValue(1, 7)
+		advanceTime(3 * time.Second)
+		require.True(t, n.getNode(3).table.IsMerged(), "a lone index node answers")
+		n.healLinks()
+		require.False(t, n.getNode(3).table.IsMerged())
+		for _, caller := range []mesh.NodeID{3, 4} {
+			value, err := calls[caller](t.Context(), 1)
+			require.NoError(t, err)
+			require.Equal(t, 7, value, "node %d", caller)
+		}
+		require.NoError(t, n.getNode(3).table.WaitUntilMerged(t.Context()))
+		n.requireValues(map[int]int{1: 7}, 3)
+	})
+}
