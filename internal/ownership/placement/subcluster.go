@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -123,13 +124,22 @@ func (v *View) ChooseSubcluster(now media.Instant, current *record.Record) contr
 	for _, s := range candidates {
 		totalRoom += getRoom(s)
 	}
-	remaining := totalRoom * float64(HashCamera(current.Camera)) / (1 << 32)
+	remaining := totalRoom * drawShare(current)
 	for _, s := range candidates {
 		if remaining -= getRoom(s); remaining < 0 {
 			return s.id
 		}
 	}
 	return candidates[len(candidates)-1].id
+}
+
+// drawShare returns a value in [0, 1) that all nodes agree on. The cameras of one subcluster have adjacent hashes, so a
+// camera that leaves needs an independent draw.
+func drawShare(current *record.Record) float64 {
+	if current.IsUnplaced {
+		return float64(HashCamera(current.Camera)) / (1 << 32)
+	}
+	return rand.New(rand.NewPCG(uint64(current.Camera), uint64(current.Epoch))).Float64()
 }
 
 // listBestSubclusters prefers open subclusters that can serve, then any that can serve, then any with two reachable nodes,

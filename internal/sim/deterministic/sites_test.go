@@ -165,12 +165,12 @@ func TestOfflineCamerasLeaveOnlyADrainedSubcluster(t *testing.T) {
 	s.runUntil(5*time.Second, s.findUnservedCamera)
 	assert.Equal(t, before, s.countBySubcluster())
 
-	drainNodes(s.listSubclusterNodes(s.nodes[4]))
+	drainNodes(s.listSubclusterNodes(s.nodes[8]))
 	s.runFor(5 * time.Second)
 	require.NoError(t, s.findUnservedCamera())
 	after := s.countBySubcluster()
-	assert.Zero(t, after[1])
-	assert.InDelta(t, after[0], after[2], 30)
+	assert.Zero(t, after[2])
+	assert.InDelta(t, after[0], after[1], 30)
 	require.NoError(t, s.err)
 }
 
