@@ -155,9 +155,11 @@ func (p *path) startSession(now media.Instant) {
 	p.busyUntil, p.oldestDeparture = now, media.Never
 	p.replayStart, p.sampledLogEnd = p.modem.log.End(), p.modem.log.End()
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = estimate.DistantPast, estimate.DistantPast, now
+	// A dormant path may have been left out of the handshake. Its keepalive, which is due now, tests it.
+	isSpared := p.isDormant && !p.isStalled
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
-	p.isStalled, p.isDown = !p.hasRecentHandshake(now), false
+	p.isStalled, p.isDown = !p.hasRecentHandshake(now) && !isSpared, false
 	p.hasMissedHandshake, p.needsAck = p.isStalled && p.wasAcked, false
 	if p.isSearching = p.hasMissedHandshake; !p.isSearching {
 		p.portSearch = portSearch{port: p.port}

@@ -95,7 +95,7 @@ func New(now media.Instant, config Config) (*Core, error) {
 	})
 	c.addPaths(now, int(drawn.AddressIndex))
 	c.handshake = handshake{sessionID: drawn.Session, startAt: now}
-	c.upload.diskTrustedAt = now
+	c.upload.diskTrustedAt, c.heartbeat.helloPathUntil = now, now
 	c.restoreModemUsage()
 	c.reviewUploads(now)
 	return c, nil
@@ -215,7 +215,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	c.advanceHandshake(now)
 	c.advanceUploads(now)
 	c.checkRebindTimers(now)
-	if index, ok := c.takeHelloPath(); ok {
+	if index, ok := c.takeNeededHelloPath(now); ok {
 		return c.routeDatagram(now, index, c.handshake.selectHello(c.paths[index].token).AppendHello(buffer[:0], wire.PathID(index))), true
 	}
 	if c.session == nil {

@@ -14,6 +14,8 @@ const (
 	heartbeatTolerance = 100 * time.Millisecond
 	// tlsHeartbeatInterval makes up for the headers and acks of TCP and TLS, which double the cost of a heartbeat.
 	tlsHeartbeatInterval = 3 * wire.HeartbeatInterval / 2
+	// soleHelloPathDuration is how long the handshake of an idle agent uses only one modem. A Hello costs as much as six heartbeats.
+	soleHelloPathDuration = 700 * time.Millisecond
 	// staleCaptureSeconds is the AgentStatus.CaptureAgeSeconds from which an idle agent reports at once that it has no video.
 	staleCaptureSeconds = 3
 )
@@ -36,6 +38,9 @@ type heartbeatState struct {
 	unconfirmedAt   media.Instant
 	nextKeepaliveAt media.Instant
 	keepaliveTarget keepaliveTarget
+	// Until helloPathUntil only helloPath, on which a Reset has arrived, sends Hellos.
+	helloPath      int
+	helloPathUntil media.Instant
 }
 
 // keepaliveTarget is what the replica learns from a keepalive.
@@ -139,5 +144,17 @@ func (c *Core) acceptWake(now media.Instant, path int, port bond.PortIndex, data
 	reset, err := wire.ParseReset(datagram)
 	if err == nil && reset.Reason == wire.ResetUnknownSession && c.session != nil && reset.Session == c.session.ID() && c.sender.IsIdle() && c.paths[path].isUp {
 		c.sender.MovePort(now, wire.PathID(path), port)
+		if h := &c.heartbeat; c.handshake.getDeadline() == media.Never {
+			h.helloPath, h.helloPathUntil = path, now.Add(soleHelloPathDuration)
+		}
+	}
+}
+
+// takeNeededHelloPath is takeHelloPath without the paths that an idle agent spares.
+func (c *Core) takeNeededHelloPath(now media.Instant) (path int, ok bool) {
+	for {
+		if path, ok = c.takeHelloPath(); !ok || path == c.heartbeat.helloPath || now >= c.heartbeat.helloPathUntil || !c.sender.IsIdle() {
+			return path, ok
+		}
 	}
 }

@@ -182,3 +182,16 @@ func TestResetOnTheReplicasMappingStartsAHandshakeThere(t *testing.T) {
 	f.sendDatagram(false, last.Path, last.Port, wire.AppendReset(nil, header, wire.ResetUnknownSession, 0))
 	f.advanceUntil(700*time.Millisecond, f.isLive)
 }
+
+func TestIdleCameraHandshakesOnOneModem(t *testing.T) {
+	f := newOnDemandFixture(t)
+	f.startIdleRun()
+	f.owner.RestartNodes()
+	totals := f.measurePathBytes(func() { f.advanceTime(3 * time.Second) })
+	require.Len(t, f.sessions, 2)
+	slices.Sort(totals)
+	assert.Less(t, totals[1], wire.HelloSize)
+	for _, modem := range f.owner.Status.Agent.Modems {
+		assert.Contains(t, []bond.PathState{bond.PathActive, bond.PathStandby}, bond.PathState(modem.State))
+	}
+}
