@@ -4,20 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
-	"errors"
-	"iter"
 	"net/http"
 	"net/url"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 )
-
-// AlertHeartbeatInterval is the longest time between two updates of an alert stream.
-const AlertHeartbeatInterval = 500 * time.Millisecond
 
 // EventKind tells an alert from a bookmark.
 type EventKind = media.MarkerKind
@@ -98,41 +89,4 @@ func (c *Client) AcknowledgeAlert(ctx context.Context, camera CameraID, eventID 
 	r := newRequest(http.MethodPost, formatCameraPath(camera, "/events/"+url.PathEscape(eventID)+"/acknowledge"), nil)
 	r.idempotent = true
 	return c.sendCommand(ctx, r)
-}
-
-// FollowAlerts yields the updates of one stream. Its last value is an error, also if the node falls silent, or
-// has no quorum while another has one. The caller then calls it again, and replaces its alerts by those of the first update.
-func (c *Client) FollowAlerts(ctx context.Context) iter.Seq2[AlertUpdate, error] {
-	return func(yield func(AlertUpdate, error) bool) {
-		var searches sync.WaitGroup
-		defer searches.Wait()
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		r := newQuery("/alerts", nil)
-		r.accept = "application/x-ndjson; quorum=optional"
-		response, err := c.sendRequest(ctx, r)
-		if err != nil {
-			yield(AlertUpdate{}, err)
-			return
-		}
-		defer response.Body.Close()
-		var isSearching atomic.Bool
-		for decoder := json.NewDecoder(response.Body); ; {
-			var update AlertUpdate
-			timeout := time.AfterFunc(3*AlertHeartbeatInterval, func() { cancel(errors.New("the alert stream has no heartbeat")) })
-			err := decoder.Decode(&update)
-			timeout.Stop()
-			if update.NoQuorum && !isSearching.Swap(true) {
-				searches.Go(func() {
-					defer isSearching.Store(false)
-					if c.preferNodeWithQuorum(ctx) {
-						cancel(errors.New("the node of the alert stream has no quorum, and another node has one"))
-					}
-				})
-			}
-			if !yield(update, err) || err != nil {
-				return
-			}
-		}
-	}
 }

@@ -107,15 +107,10 @@ func (c *Client) selectResponsiveNode(ctx context.Context, attempts *attemptSet,
 	if len(baseURLs) <= 2 {
 		return nil, baseURLs
 	}
-	// The nodes of one site are often adjacent.
-	probed := make([]string, min(len(baseURLs), maxProbedNodes))
-	for i := range probed {
-		probed[i] = baseURLs[i*len(baseURLs)/len(probed)]
-	}
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
 	defer cancel()
 	found := make(chan string, 1)
-	go func() { found <- c.findNodeWithQuorum(ctx, probed) }()
+	go func() { found <- c.findNodeWithQuorum(ctx, selectProbedNodes(baseURLs)) }()
 	select {
 	case result := <-attempts.results:
 		cancel()
@@ -125,6 +120,15 @@ func (c *Client) selectResponsiveNode(ctx context.Context, attempts *attemptSet,
 		index := max(slices.Index(baseURLs, baseURL), 0)
 		return nil, slices.Concat(baseURLs[index:], baseURLs[:index])
 	}
+}
+
+// selectProbedNodes spreads its choice over baseURLs, because the nodes of one site are often adjacent.
+func selectProbedNodes(baseURLs []string) []string {
+	probed := make([]string, min(len(baseURLs), maxProbedNodes))
+	for i := range probed {
+		probed[i] = baseURLs[i*len(baseURLs)/len(probed)]
+	}
+	return probed
 }
 
 func (c *Client) acceptAnswer(answer *attempt) {
@@ -183,8 +187,12 @@ func (s *attemptSet) abandonAll() {
 
 // probeNode requests a health check of one node, and reports whether its answer is marked.
 func (c *Client) probeNode(ctx context.Context, baseURL, path string) (isMarked bool, err error) {
+	return c.sendProbe(ctx, baseURL, request{method: http.MethodGet, path: path})
+}
+
+func (c *Client) sendProbe(ctx context.Context, baseURL string, r request) (isMarked bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path})
+	result := c.sendAttempt(ctx, cancel, baseURL, r)
 	result.discardResponse()
 	return result.warning != "", result.err
 }
@@ -197,13 +205,18 @@ func (c *Client) preferNodeWithQuorum(ctx context.Context) bool {
 }
 
 // findNodeWithQuorum returns the first of baseURLs to answer as a ready node with a quorum, or an empty string.
-func (c *Client) findNodeWithQuorum(ctx context.Context, baseURLs []string) (found string) {
+func (c *Client) findNodeWithQuorum(ctx context.Context, baseURLs []string) string {
+	return c.findUnmarkedNode(ctx, baseURLs, request{method: http.MethodGet, path: readinessPath})
+}
+
+// findUnmarkedNode returns the first of baseURLs to give an unmarked success for r, or an empty string.
+func (c *Client) findUnmarkedNode(ctx context.Context, baseURLs []string, r request) (found string) {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	results := make(chan string, len(baseURLs))
 	for _, baseURL := range baseURLs {
 		go func() {
-			if isMarked, err := c.probeNode(ctx, baseURL, readinessPath); isMarked || err != nil {
+			if isMarked, err := c.sendProbe(ctx, baseURL, r); isMarked || err != nil {
 				baseURL = ""
 			}
 			results <- baseURL

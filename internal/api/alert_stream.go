@@ -33,7 +33,9 @@ func (s *Server) streamAlerts(c *call) error {
 			return err
 		}
 		update := shown.replaceAlerts(alerts)
-		update.NoQuorum = lacksQuorum
+		if update.NoQuorum = lacksQuorum; view.IsLocal && c.response.status == 0 {
+			c.markLocalAnswer()
+		}
 		if err := cmp.Or(encoder.Encode(update), http.NewResponseController(c.response).Flush()); err != nil {
 			return err
 		}

@@ -84,13 +84,13 @@ func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
 	return noContent{}, c.commitEvents(event)
 }
 
-// findAlert waits at most keyLookupTimeout for an alert that is open here, so that a hung node delays no acknowledgement.
+// findAlert waits at most keyLookupTimeout for an alert that is open here, so that a hung node barely delays an acknowledgement.
 func (s *Server) findAlert(ctx context.Context, camera *fleet.Camera, id string) (audit.Marker, error) {
 	number, _ := strconv.ParseUint(id, 16, 64) // An invalid ID is not found.
 	lookup, cancel := context.WithTimeout(ctx, keyLookupTimeout)
 	defer cancel()
 	// The subscription may not yet show the acknowledgement of a request that is being repeated.
-	markers, err := s.findMarkers(lookup, audit.Stored, camera.ID, number, number)
+	markers, err := s.findMarkers(lookup, audit.BestEffort, camera.ID, number, number)
 	if len(markers) == 0 {
 		if open := s.Audit.FindOpenAlert(camera.ID, number); open != nil {
 			return audit.Marker{Added: *open}, nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -75,10 +76,13 @@ func (r *run) runConsole(ctx context.Context, c *console) error {
 	return nil
 }
 
-// followAlerts reads one alert stream until it fails.
+// followAlerts reads alert streams until one fails. As in the browser, a move to a node that has answered has no delay.
 func (c *console) followAlerts(ctx context.Context, api *client.Client, clock clock) {
-	for update, err := range api.FollowAlerts(ctx) {
-		c.applyAlertUpdate(update, err == nil, clock.now())
+	for hasMoved := true; hasMoved; {
+		for update, err := range api.FollowAlerts(ctx) {
+			c.applyAlertUpdate(update, err == nil, clock.now())
+			hasMoved = errors.Is(err, client.ErrStreamMoved)
+		}
 	}
 }
 

@@ -41,6 +41,27 @@ test("a node without a quorum serves labeled alerts until a node with a quorum a
   await warning.waitFor({ state: "hidden" });
 });
 
+test("an alert stream that falls silent moves to a node that answers", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  await page.addInitScript((addresses) => {
+    localStorage.setItem("fieldcam.addresses", addresses.join(" "));
+    // The stream of the page's own node has only its first line, and the timeout for silence never ends it.
+    const [fetchFromServer, setRealTimeout] = [window.fetch, window.setTimeout];
+    window.setTimeout = (callback, delayMs) => setRealTimeout(callback, delayMs === 1500 ? 1e6 : delayMs);
+    window.fetch = (url, options) => {
+      if (url !== `${location.origin}/api/v1/alerts`) return fetchFromServer(url, options);
+      const body = new ReadableStream({ start(controller) {
+        controller.enqueue(new TextEncoder().encode("{}\n"));
+        options.signal.addEventListener("abort", () => controller.error(options.signal.reason));
+      } });
+      return Promise.resolve(Object.defineProperty(new Response(body), "url", { value: url }));
+    };
+  }, cluster.addresses);
+  await signInWithLink(page, cluster, "/admin/");
+  await cluster.requestJSON("POST", "/cameras/1/events", { kind: "alert", text: "Behind the silence" });
+  await page.locator(".alerts").getByText("Behind the silence").waitFor();
+});
+
 test("live video moves after a no_quorum notice only if another node has a quorum", async (t) => {
   const page = await openTestPage(t, browser, { serviceWorkers: "block" });
   /** The sockets that the page has used. It closes the others of a staggered attempt unused. */

@@ -1,5 +1,5 @@
-import { pollRepeatedly } from "./async.js";
-import { lacksQuorum, sendRequest, setAlertStreamMarked } from "./request.js";
+import { pollRepeatedly, sleep } from "./async.js";
+import { lacksQuorum, selectOtherNode, sendRequest, setAlertStreamMarked } from "./request.js";
 
 /**
  * @typedef {object} CameraEvent An alert or a bookmark.
@@ -15,7 +15,11 @@ import { lacksQuorum, sendRequest, setAlertStreamMarked } from "./request.js";
 
 /** Three of the server's heartbeat intervals. */
 const SILENCE_TIMEOUT_MS = 1500;
+/** A stream that is silent for this long is left if another node answers. A stall of the page's own link delays that answer too. */
+const LATE_TIMEOUT_MS = 700;
 const RECONNECT_DELAY_MS = 200;
+/** Bounds the growing pause between two searches for a node with a quorum, each of which asks all nodes. */
+const MAX_SEARCH_DELAY_MS = 4000;
 /** Longer than a move to another node takes. */
 const OUTAGE_TIMEOUT_MS = 3000;
 
@@ -38,23 +42,32 @@ export function listCameraIds(alert) {
 export function followAlerts(onChange, onStatus) {
   const startOutageTimer = () => setTimeout(() => onStatus(false), OUTAGE_TIMEOUT_MS);
   let outageTimer = startOutageTimer();
+  let hasMoved = false;
   const followStream = async () => {
+    hasMoved = false;
     const controller = new AbortController();
     /** @type {Promise<void> | undefined} */
     let search;
-    await readStream(controller, onChange, (isMarked) => {
+    let searchDelayMs = RECONNECT_DELAY_MS;
+    const moveStream = () => {
+      hasMoved ||= !controller.signal.aborted;
+      controller.abort();
+    };
+    await readStream(controller, moveStream, onChange, (isMarked) => {
       clearTimeout(outageTimer);
       outageTimer = startOutageTimer();
       setAlertStreamMarked(isMarked);
       onStatus(true);
       if (!isMarked) return;
-      search ??= findNodeWithQuorum().then((isFound) => {
+      search ??= findNodeWithQuorum().then(async (isFound) => {
+        if (isFound) moveStream();
+        await sleep(searchDelayMs);
+        searchDelayMs = Math.min(2 * searchDelayMs, MAX_SEARCH_DELAY_MS);
         search = undefined;
-        if (isFound) controller.abort();
       });
     }).finally(() => setAlertStreamMarked(false));
   };
-  pollRepeatedly(followStream, { getIntervalMs: () => RECONNECT_DELAY_MS, onError: () => {} });
+  pollRepeatedly(followStream, { getIntervalMs: () => (hasMoved ? 0 : RECONNECT_DELAY_MS), onError: () => {} });
 }
 
 /** @param {AbortSignal} signal */
@@ -70,17 +83,25 @@ function findNodeWithQuorum() {
 
 /**
  * @param {AbortController} controller
+ * @param {() => void} onOtherNode Called when the stream is late, and another node has answered.
  * @param {(alerts: CameraEvent[]) => void} onChange
  * @param {(isMarked: boolean) => void} onLine
  */
-async function readStream(controller, onChange, onLine) {
+async function readStream(controller, onOtherNode, onChange, onLine) {
   const response = await openStream(controller.signal);
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
   /** @type {Map<string, CameraEvent>} */
   const alerts = new Map();
   for (let partialLine = "", isFirst = true; ;) {
-    const timer = setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
-    const { value, done } = await reader.read().finally(() => clearTimeout(timer));
+    const search = new AbortController();
+    const timers = [
+      setTimeout(() => selectOtherNode(new URL(response.url).origin, search.signal).then(onOtherNode, () => {}), LATE_TIMEOUT_MS),
+      setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS),
+    ];
+    const { value, done } = await reader.read().finally(() => {
+      timers.forEach(clearTimeout);
+      search.abort();
+    });
     if (done) return;
     const lines = (partialLine + value).split("\n");
     partialLine = lines.pop() ?? "";

@@ -10,6 +10,8 @@ const NO_QUORUM_HEADER = "Fieldcam-No-Quorum";
 const SINGLE_COPY_HEADER = "Fieldcam-Single-Copy";
 const REVISION_HEADER = "Fieldcam-Revision";
 const ADDRESS_ROTATION = Math.random();
+/** The addresses alternate between the sites, so these include each of three. */
+const MAX_PROBED_NODES = 4;
 const MAX_CHANGE_ATTEMPTS = 4;
 /** A superseded change fails from this age, since its user may have decided otherwise meanwhile. */
 const MAX_REPEATED_CHANGE_AGE_MS = 5000;
@@ -181,6 +183,20 @@ export async function sendRequest(method, path, body, signal, options = {}) {
  */
 export async function selectNode(signal) {
   await requestJSON("GET", "/sign-in-methods", undefined, signal);
+}
+
+/**
+ * Makes a node other than a silent one the first address, if one answers with a quorum before signal aborts. Otherwise it rejects.
+ * @param {string} silentAddress
+ * @param {AbortSignal} signal
+ */
+export async function selectOtherNode(silentAddress, signal) {
+  const others = addresses.filter((address) => address !== silentAddress).slice(0, MAX_PROBED_NODES);
+  const address = await Promise.any(others.map(async (baseUrl) => {
+    if (lacksQuorum(await fetchFromNode(baseUrl, "/sign-in-methods", { method: "GET", signal }))) throw new Error(`${baseUrl} has no quorum.`);
+    return baseUrl;
+  }));
+  preferAddress(address);
 }
 
 /**
