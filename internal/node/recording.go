@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
 	"example.com/fieldcam/internal/fleet"
@@ -62,6 +63,9 @@ func (n *node) buildRecording() (err error) {
 		FindCamera:           n.findCamera,
 		Records:              n.ownership,
 		GetBacklog:           n.getBacklog,
+		ListWaitingBacklogs:  n.listWaitingBacklogs,
+		ListIndexNodes:       n.index.ListIndexNodes,
+		ListDeferredFixes:    n.newDeferredFixReader(),
 		ReadUptime:           readUptime,
 		RepairDelay:          n.settings.Storage.RepairDelay,
 		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
@@ -91,10 +95,44 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 
 func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {
 	status, _ := n.directory.Status(ctx, camera)
+	return convertBacklog(&status)
+}
+
+func isDeferring(status *ingest.CameraStatus) bool {
+	return status.Agent.Upload != nil && status.Agent.Upload.Deferral != 0
+}
+
+func (n *node) listWaitingBacklogs(ctx context.Context) iter.Seq2[media.CameraID, recording.Backlog] {
+	return func(yield func(media.CameraID, recording.Backlog) bool) {
+		for _, camera := range n.fleet.ListCameras() {
+			status, exists := n.directory.Status(ctx, camera.ID)
+			if exists && (!status.Connected || isDeferring(&status)) && !yield(camera.ID, convertBacklog(&status)) {
+				return
+			}
+		}
+	}
+}
+
+// newDeferredFixReader returns a recording.Config.ListDeferredFixes.
+func (n *node) newDeferredFixReader() func() []recording.Fix {
+	listStatuses := n.ingest.NewStatusReader()
+	return func() (fixes []recording.Fix) {
+		statuses := listStatuses()
+		for i := range statuses {
+			if status := &statuses[i]; status.HasSession && !status.Provisional && status.PositionTime != 0 && isDeferring(status) {
+				fixes = append(fixes, recording.Fix{Camera: status.Camera, Time: status.PositionTime, Position: status.Position})
+			}
+		}
+		return fixes
+	}
+}
+
+func convertBacklog(status *ingest.CameraStatus) recording.Backlog {
 	if status.Provisional {
 		return recording.Backlog{} // The report says nothing about the enrolled device.
 	}
 	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending, LastContact: status.LastContact}
+	backlog.Bytes = int64(status.Agent.BacklogBytes)
 	if status.Agent.Details != nil {
 		backlog.IdleSince = backlog.ReportedAt.Add(-time.Duration(status.Agent.CaptureAgeSeconds) * time.Second)
 	}

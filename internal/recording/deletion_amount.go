@@ -100,20 +100,33 @@ func mergeDeletions(parts ...deletionPart) (deletion Deletion) {
 }
 
 func (s *Service) measureDeletion(ctx context.Context, request deletionRequest) Deletion {
-	responses, errs := s.endpoints.deletion.callAll(s.outages.includeSuspects(ctx), s.listSubclusters(), request)
-	parts := slices.Collect(maps.Values(responses))
+	// The backlogs come first, so that footage that is uploaded meanwhile is in either part.
+	ctx = s.outages.includeSuspects(ctx)
+	parts := []deletionPart{s.measureBacklogDeletion(ctx, request)}
+	responses, errs := s.endpoints.deletion.callAll(ctx, s.listSubclusters(), request)
+	parts = slices.AppendSeq(parts, maps.Values(responses))
 	if len(errs) > 0 {
 		parts = append(parts, deletionPart{Horizon: minDeletionHorizon, IsIncomplete: true})
 	}
 	return mergeDeletions(parts...)
 }
 
-// listStoredFootage returns what the nodes of this subcluster hold or may hold now, and whether there may be more.
-func (s *Service) listStoredFootage(ctx context.Context) (stored store.Inventory, estimates map[media.CameraID]store.Estimates, isIncomplete bool) {
+// storedFootage is the footage to which a deletionPart refers.
+type storedFootage struct {
+	// spans has a key for each of archived.
+	spans     store.Inventory
+	estimates map[media.CameraID]store.Estimates
+	archived  cameraSet
+	// isIncomplete is set if there may be more.
+	isIncomplete bool
+}
+
+// listStoredFootage returns what the nodes of this subcluster hold or may hold now, and the cameras that it has archived.
+func (s *Service) listStoredFootage(ctx context.Context) storedFootage {
 	known, nodes := s.latest.Load().catalog, s.listStorageNodes()
 	responses := s.endpoints.inventory.callNodes(ctx, listNodeIDs(nodes), inventoryCursor{})
 	var inventories []store.Inventory
-	estimates = map[media.CameraID]store.Estimates{}
+	estimates := map[media.CameraID]store.Estimates{}
 	for _, response := range responses {
 		inventories = append(inventories, response.Tables.Readable, response.Tables.Unreadable)
 		for camera, history := range response.Tables.Histories {
@@ -127,10 +140,21 @@ func (s *Service) listStoredFootage(ctx context.Context) (stored store.Inventory
 	if len(silent) > 0 {
 		inventories = append(inventories, known.Readable, known.Missing)
 	}
-	return mergeInventories(inventories...), estimates, len(silent) > 1
+	changes, err := s.fetchArchiveChanges(ctx, s.getArchiveRevision(), archive.Cursor{})
+	stored := storedFootage{mergeInventories(inventories...), estimates, cameraSet{}, len(silent) > 1 || err != nil}
+	for _, camera := range changes.Indexed {
+		if stored.archived[camera] = struct{}{}; stored.spans[camera] == nil {
+			stored.spans[camera] = store.SpanSet{}
+		}
+	}
+	return stored
 }
 
-func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (part deletionPart, _ error) {
+func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (deletionPart, error) {
+	return s.measureFootage(ctx, request, s.listStoredFootage(ctx))
+}
+
+func (s *Service) measureFootage(ctx context.Context, request deletionRequest, stored storedFootage) (part deletionPart, _ error) {
 	if err := s.config.Control.Sync(ctx); err != nil {
 		return part, err
 	}
@@ -140,30 +164,23 @@ func (s *Service) handleDeletion(ctx context.Context, request deletionRequest) (
 		inputs.holds = groupHoldTimes(slices.Values(slices.DeleteFunc(s.ListHolds(), func(hold Hold) bool { return hold.ID == request.ReleasedHold })))
 	}
 	after := s.derivePolicy(inputs)
-	stored, estimates, isIncomplete := s.listStoredFootage(ctx)
-	changes, archiveErr := s.fetchArchiveChanges(ctx, s.getArchiveRevision(), archive.Cursor{})
-	archived := cameraSet{}
-	for _, camera := range changes.Indexed {
-		if archived[camera] = struct{}{}; stored[camera] == nil {
-			stored[camera] = store.SpanSet{}
-		}
-	}
+	var archiveErr error
 	for horizon := minDeletionHorizon; ; horizon += min(horizon, request.MaxHorizon-horizon) {
-		for camera, spans := range stored {
+		for camera, spans := range stored.spans {
 			// Measured and estimated frames can state the same time, so a time counts if either kind is deleted.
 			previous, next := before(camera), after(camera)
 			measured := listShortenedTimes(previous, next, horizon)
 			// The archived spans of all cameras need not fit in memory.
 			var summary store.CameraSummary
-			if _, isArchived := archived[camera]; isArchived && len(measured) > 0 && archiveErr == nil {
+			if _, isArchived := stored.archived[camera]; isArchived && len(measured) > 0 && archiveErr == nil {
 				summary, _, archiveErr = s.endpoints.archive.all.callIndexer(ctx, s.getArchiveRevision(), camera, camera)
 			}
-			previous.Estimates = slices.Concat(estimates[camera], summary.Estimates)
+			previous.Estimates = slices.Concat(stored.estimates[camera], summary.Estimates)
 			next.Estimates = previous.Estimates
 			shortened := subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil)
 			part.addCamera(camera, summary.Spans.Remove(spans...).Add(spans...), shortened, next.Holds...)
 		}
-		if part.IsIncomplete = isIncomplete || archiveErr != nil; part.IsIncomplete || len(part.Cameras) > 0 {
+		if part.IsIncomplete = stored.isIncomplete || archiveErr != nil; part.IsIncomplete || len(part.Cameras) > 0 {
 			part.Horizon = horizon
 		}
 		if part.Horizon != 0 || horizon >= request.MaxHorizon {

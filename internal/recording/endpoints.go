@@ -31,7 +31,11 @@ type endpoints struct {
 	holdings  endpoint[fixesRequest, holdingsResponse]
 	archive   archiveEndpoints
 	// unreadable returns the spans with the positions of a request that the node has and cannot read.
-	unreadable endpoint[fixesRequest, store.Inventory]
+	unreadable      endpoint[fixesRequest, store.Inventory]
+	copyFixes       endpoint[[]Fix, struct{}]
+	reportedFixes   endpoint[positionRequest, []Fix]
+	reportedTimes   endpoint[media.TimeRange, map[media.CameraID][]media.TimeRange]
+	backlogDeletion endpoint[deletionRequest, deletionPart]
 
 	coverage      subclusterEndpoint[media.CameraID, coveragePart]
 	excerpts      subclusterEndpoint[[]media.CameraID, map[media.CameraID]excerpt]
@@ -91,6 +95,16 @@ func (s *Service) registerEndpoints() {
 		archive:  s.registerArchiveEndpoints(),
 
 		unreadable: registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
+		copyFixes: registerEndpoint(s, "copy-fixes", memoryQueryTimeout, func(_ context.Context, fixes []Fix) (struct{}, error) {
+			local.ReportedFixes().AddFixes(fixes)
+			return struct{}{}, nil
+		}),
+		reportedFixes: registerEndpoint(s, "reported-fixes", searchTimeout, s.handleReportedFixes),
+		reportedTimes: registerEndpoint(s, "reported-times", memoryQueryTimeout,
+			func(_ context.Context, times media.TimeRange) (map[media.CameraID][]media.TimeRange, error) {
+				return local.ReportedFixes().ListTimes(times), nil
+			}),
+		backlogDeletion: registerEndpoint(s, "backlog-deletion", searchTimeout, s.handleBacklogDeletion),
 
 		coverage:      registerSubclusterEndpoint(s, "coverage", delegationTimeout, s.fetchCoveragePart),
 		excerpts:      registerSubclusterEndpoint(s, "excerpts", delegationTimeout, s.handleExcerpts),

@@ -95,6 +95,8 @@ type positionGapFinder struct {
 	times      media.TimeRange
 	observedAt media.Timestamp
 	getExcerpt func(media.CameraID) excerpt
+	// fetchReportedTimes is Service.fetchReportedTimes, once.
+	fetchReportedTimes func() map[media.CameraID][]media.TimeRange
 	// unreachable are the nodes of the whole cluster that are.
 	unreachable []control.NodeInfo
 }
@@ -106,7 +108,8 @@ func (s *Service) handlePositionGaps(ctx context.Context, request positionGapReq
 	}
 	finder := positionGapFinder{
 		service: s, times: request.Times, observedAt: s.latest.Load().catalog.ObservedAt, getExcerpt: s.fetchExcerpts(ctx, cameras...),
-		unreachable: control.FilterNodes(s.nodes.List(), func(node control.NodeInfo) bool { return !s.config.Mesh.IsReachable(node.ID) }),
+		fetchReportedTimes: sync.OnceValue(func() map[media.CameraID][]media.TimeRange { return s.fetchReportedTimes(ctx, request.Times) }),
+		unreachable:        control.FilterNodes(s.nodes.List(), func(node control.NodeInfo) bool { return !s.config.Mesh.IsReachable(node.ID) }),
 	}
 	// Some cameras need the archive or a timeline.
 	found := make([]PositionGap, len(cameras))
@@ -148,23 +151,30 @@ func (f *positionGapFinder) findGap(ctx context.Context, claim uploadClaim) Posi
 		return PositionsNoContact
 	case known.isPartial:
 		return PositionsUnavailable
-	// A report has the times of whole spool segments, of which most may be stored.
-	case len(claim.Overdue) > 0 && len(subtractRanges(times, claim.Overdue, listSpanTimes(known.Readable, media.SeriesMain))) > 0:
-		return PositionsNotUploaded
 	}
-	return f.findLoss(ctx, camera, known, fetchArchived)
+	// A report has the times of whole spool segments, of which most may be stored.
+	var reported []media.TimeRange
+	if len(claim.Overdue) > 0 {
+		reported = f.fetchReportedTimes()[camera]
+		if len(subtractRanges(times, claim.Overdue, slices.Concat(reported, listSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
+			return PositionsNotUploaded
+		}
+	}
+	return f.findLoss(ctx, camera, known, reported, fetchArchived)
 }
 
 // findLoss checks whether the main series, which has the positions, is lost for a part of the times. A search asks this of every
 // camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames, or if both members
 // are unreachable. While the key was shared, another device than the one that reports may have what is not stored.
-func (f *positionGapFinder) findLoss(ctx context.Context, camera media.CameraID, known excerpt, fetchArchived func() archive.Summary) PositionGap {
+func (f *positionGapFinder) findLoss(
+	ctx context.Context, camera media.CameraID, known excerpt, reported []media.TimeRange, fetchArchived func() archive.Summary,
+) PositionGap {
 	s, times := f.service, f.times
 	registration, _ := s.config.FindCamera(camera)
 	sharedKeyTimes := listTimesBefore(registration.SharedKeyEnd)
 	var archived archive.Summary
 	cataloged := listTimesBefore(cmp.Or(f.observedAt, allTimes.End).Add(-backlogReportDelay))
-	if s.mayBeArchived(camera) && len(subtractRanges(times, cataloged, listSpanTimes(known.Readable, media.SeriesMain))) > 0 {
+	if s.mayBeArchived(camera) && len(subtractRanges(times, cataloged, slices.Concat(reported, listSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
 		archived = fetchArchived()
 	}
 	readable := archived.Camera.Spans.Add(known.Readable...)
@@ -173,7 +183,7 @@ func (f *positionGapFinder) findLoss(ctx context.Context, camera media.CameraID,
 	if s.hasPairWithin(camera, f.unreachable) {
 		candidates = append(candidates, times)
 	}
-	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
+	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, slices.Concat(reported, listSpanTimes(readable, media.SeriesMain)))) == 0 {
 		return ""
 	}
 	switch timeline, err := s.Timeline(ctx, camera, times); {

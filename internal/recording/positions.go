@@ -53,10 +53,20 @@ type positionResponse struct {
 	archive.Positions
 	// IsTruncated is set if a node has more than MaxFixes.
 	IsTruncated bool
+	// Reported are from cameras that defer their footage. Fixes may have them too.
+	Reported []Fix
 }
 
 // handlePositions searches the nodes of this subcluster and its part of the archive.
 func (s *Service) handlePositions(ctx context.Context, request positionRequest) (positionResponse, error) {
+	// A reported fix is deleted only after its footage has arrived, so those are read first.
+	reported := s.endpoints.reportedFixes.callNodes(ctx, listNodeIDs(s.listStorageNodes()), request)
+	found, err := s.searchFootage(ctx, request)
+	found.Reported = slices.Concat(slices.Collect(maps.Values(reported))...)
+	return found, err
+}
+
+func (s *Service) searchFootage(ctx context.Context, request positionRequest) (positionResponse, error) {
 	if request.Camera != 0 {
 		responses, archived, err := searchPositions(ctx, s, s.endpoints.fixes, request.fixesRequest, request.fixesRequest, Area{})
 		found := positionResponse{Positions: archived}
@@ -81,7 +91,7 @@ func (s *Service) searchSubclusters(
 	responses, errs := s.endpoints.positions.callAll(ctx, subclusters, request)
 	for _, response := range responses {
 		found.Fixes, found.Unreadable = append(found.Fixes, response.Fixes...), append(found.Unreadable, response.Unreadable...)
-		found.IsTruncated = found.IsTruncated || response.IsTruncated
+		found.IsTruncated, found.Reported = found.IsTruncated || response.IsTruncated, append(found.Reported, response.Reported...)
 	}
 	slices.Sort(found.Unreadable)
 	found.Unreadable, failed = slices.Compact(found.Unreadable), slices.Sorted(maps.Keys(errs))
@@ -106,14 +116,19 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	} else if len(failed) > 0 {
 		found.Unreadable = []media.CameraID{camera}
 	}
-	fixes := found.Fixes
-	slices.SortFunc(fixes, func(a, b Fix) int {
-		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Latitude, b.Latitude), cmp.Compare(a.Longitude, b.Longitude))
-	})
-	if fixes = slices.Compact(fixes); found.IsTruncated || len(fixes) > MaxFixes {
+	fixes := addReportedFixes(sortFixes(found.Fixes), found.Reported)
+	if found.IsTruncated || len(fixes) > MaxFixes {
 		return nil, fmt.Errorf("%w: camera %d has more than %d positions from %v to %v; use a shorter range", ErrInvalidArgument, camera, MaxFixes, times.Start, times.End)
 	}
 	return fixes, checkReadable(found.Positions)
+}
+
+// sortFixes sorts fixes by time and removes duplicates.
+func sortFixes(fixes []Fix) []Fix {
+	slices.SortFunc(fixes, func(a, b Fix) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Latitude, b.Latitude), cmp.Compare(a.Longitude, b.Longitude))
+	})
+	return slices.Compact(fixes)
 }
 
 // FindCameras returns the cameras that recorded a position inside area within times, by closest approach and
@@ -133,7 +148,7 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	} else if len(failed) > 0 {
 		found.Unreadable = append(found.Unreadable, s.listCamerasOf(locator, failed)...)
 	}
-	fixes := slices.Concat(found.Fixes, slices.DeleteFunc(slices.Clone(reported), s.BuildExpiryCheck()))
+	fixes := slices.Concat(found.Fixes, found.Reported, slices.DeleteFunc(slices.Clone(reported), s.BuildExpiryCheck()))
 	merged := store.Sightings{}
 	for _, fix := range fixes {
 		if fix.Camera != 0 && times.Contains(fix.Time) {

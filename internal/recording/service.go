@@ -11,7 +11,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +57,12 @@ type Config struct {
 	ReadUptime func() (bootID string, uptime time.Duration)
 	// GetBacklog returns a camera's last report, or the zero Backlog if there is none.
 	GetBacklog func(context.Context, media.CameraID) Backlog
+	// ListWaitingBacklogs yields the reports of the cameras that defer their footage or are offline. It is called only on the
+	// nodes of ListIndexNodes, which defaults to this one.
+	ListWaitingBacklogs func(context.Context) iter.Seq2[media.CameraID, Backlog]
+	ListIndexNodes      func() []mesh.NodeID
+	// ListDeferredFixes returns the latest position of each camera that this node owns and that defers its footage. One goroutine calls it.
+	ListDeferredFixes func() []Fix
 	// RepairDelay is how long a node may be absent before its copies are replaced.
 	RepairDelay time.Duration
 	// RepairBytesPerSecond limits what this node sends for repair.
@@ -94,6 +102,7 @@ type Backlog struct {
 	ReportedAt media.Timestamp
 	// Pending covers the capture times of those frames.
 	Pending []media.TimeRange
+	Bytes   int64
 	// IdleSince is the time after which the camera has captured no main video, or zero if that is not known.
 	IdleSince media.Timestamp
 	// LastContact can be later than ReportedAt, since a camera that uploads on demand reports rarely.
@@ -158,6 +167,14 @@ func New(config Config) (*Service, error) {
 	if config.GetBacklog == nil {
 		config.GetBacklog = func(context.Context, media.CameraID) Backlog { return Backlog{} }
 	}
+	if config.ListWaitingBacklogs == nil {
+		config.ListWaitingBacklogs = func(context.Context) iter.Seq2[media.CameraID, Backlog] {
+			return maps.All(map[media.CameraID]Backlog{})
+		}
+	}
+	if config.ListIndexNodes == nil {
+		config.ListIndexNodes = func() []mesh.NodeID { return []mesh.NodeID{config.Mesh.Self().Node} }
+	}
 	if config.ReadUptime == nil {
 		config.ReadUptime = func() (string, time.Duration) { return "", 0 }
 	}
@@ -210,6 +227,10 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runRepair(ctx) })
 	group.Go(func() { s.runDrainVerification(ctx) })
 	group.Go(func() { s.runFootageLists(ctx) })
+	group.Go(func() { s.runFixMaintenance(ctx) })
+	if s.config.ListDeferredFixes != nil {
+		group.Go(func() { s.runFixSampler(ctx) })
+	}
 	group.Go(func() { s.runRetention(ctx) })
 	group.Go(func() { s.runCheckpoints(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })

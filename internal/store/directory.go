@@ -39,6 +39,7 @@ type tableID struct {
 //	unreadable           the extents whose last read failed
 //	reserve              space that is released when the disk has none
 //	index/               Pebble database, derived from the table files
+//	reported/            Pebble database of ReportedFixes
 type directory struct {
 	fs   vfs.FS
 	path string

@@ -131,7 +131,7 @@ func newDisk(store *Store, dataDirectory string) *disk {
 		lastWrite:           time.Now(),
 	}
 	d.directory = newDirectory(timedFS{store.config.FS, &d.operationTimer}, dataDirectory)
-	d.index = &index{directory: d.directory, logger: d.logger, runUntilStalled: d.runUntilStalled}
+	d.index = &index{directory: d.directory, name: "index", logger: d.logger, runUntilStalled: d.runUntilStalled}
 	for priority, count := range readSlotCounts {
 		d.readSlots[priority] = semaphore.NewWeighted(count)
 	}

@@ -27,6 +27,7 @@ var errIndexInvalid = errors.New("index must be rebuilt")
 // by the first update; until then the index is empty. Calls other than view must be serialized.
 type index struct {
 	directory       directory
+	name            string
 	logger          *slog.Logger
 	runUntilStalled func(context.Context, func(context.Context) error) error
 
@@ -38,7 +39,7 @@ type index struct {
 	isComplete bool
 }
 
-func (x *index) path() string { return x.directory.joinPath("index") }
+func (x *index) path() string { return x.directory.joinPath(x.name) }
 
 // openExisting opens the database if there is one. Until the first update it is read-only, which
 // works on a disk with no free space.

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	writtenBytes, refusedFrames, writeErrors, reads prometheus.Counter
 	corruptExtents, scrubbedBytes, expiredBytes     prometheus.Counter
-	indexRebuilds                                   prometheus.Counter
+	indexRebuilds, droppedFixes                     prometheus.Counter
 	commitSeconds                                   prometheus.Histogram
 }
 
@@ -49,6 +49,7 @@ func newMetrics(s *Store) *metrics {
 		scrubbedBytes:  newCounter("scrubbed_bytes_total", "Bytes verified by scrubbing."),
 		expiredBytes:   newCounter("expired_bytes_total", "Bytes deleted by retention."),
 		indexRebuilds:  newCounter("index_rebuilds_total", "Rebuilds of a data directory's index."),
+		droppedFixes:   newCounter("dropped_reported_fixes_total", "Reported positions that did not fit in memory before they could be written."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "commit_seconds", Help: "Duration of a group commit, fdatasync included.", Buckets: prometheus.DefBuckets,
 		}),

@@ -72,48 +72,61 @@ func (s *Store) ListFixes(camera media.CameraID, times media.TimeRange, limit in
 
 // FindCameras returns the cameras of which this node has a fix inside area within times.
 func (s *Store) FindCameras(ctx context.Context, area Area, times media.TimeRange) (Sightings, error) {
-	sightings := Sightings{}
-	matchCount := 0
-	collect := func(fix Fix) {
-		if times.Contains(fix.Time) && sightings.Add(area, fix) {
-			matchCount++
-		}
-	}
+	search := areaSearch{area: area, times: times, isHidden: func(Fix) bool { return false }, sightings: Sightings{}}
 	for d := range s.listWorkingDisks() {
-		d.visitUnindexedFixes(func(media.CameraID) bool { return true }, collect)
-		candidates, err := d.index.findMinutesInArea(ctx, area, times)
-		collectMinute := func(camera media.CameraID, candidate candidateMinute) {
-			err = errors.Join(d.index.visitFixes(camera, candidate.minute, candidate.minute, collect), ctx.Err())
-		}
-		collectFirstMatch := func(camera media.CameraID, minutes iter.Seq2[int, candidateMinute]) {
-			previousCount := matchCount
-			for _, candidate := range minutes {
-				if err != nil || matchCount > previousCount {
-					return
-				}
-				collectMinute(camera, candidate)
-			}
-		}
-		// A sighting depends only on the first and the last matching minute, and on those that may have a closer fix.
-		for camera, minutes := range candidates {
-			collectFirstMatch(camera, slices.All(minutes))
-			if _, found := sightings[camera]; !found {
-				continue
-			}
-			collectFirstMatch(camera, slices.Backward(minutes))
-			slices.SortFunc(minutes, func(a, b candidateMinute) int { return cmp.Compare(a.minDistance, b.minDistance) })
-			for _, candidate := range minutes {
-				if err != nil || candidate.minDistance >= area.MeasureDistance(sightings[camera].Closest.Position) {
-					break
-				}
-				collectMinute(camera, candidate)
-			}
-		}
-		if err != nil {
+		d.visitUnindexedFixes(func(media.CameraID) bool { return true }, search.addFix)
+		if err := search.addIndex(ctx, d.index); err != nil {
 			return nil, err
 		}
 	}
-	return sightings, nil
+	return search.sightings, nil
+}
+
+// areaSearch collects the sightings inside area within times.
+type areaSearch struct {
+	area       Area
+	times      media.TimeRange
+	isHidden   func(Fix) bool
+	sightings  Sightings
+	matchCount int
+}
+
+func (s *areaSearch) addFix(fix Fix) {
+	if s.times.Contains(fix.Time) && s.area.intersects(fix.Position, fix.Position) && !s.isHidden(fix) && s.sightings.Add(s.area, fix) {
+		s.matchCount++
+	}
+}
+
+func (s *areaSearch) addIndex(ctx context.Context, x *index) error {
+	candidates, err := x.findMinutesInArea(ctx, s.area, s.times)
+	collectMinute := func(camera media.CameraID, candidate candidateMinute) {
+		err = errors.Join(x.visitFixes(camera, candidate.minute, candidate.minute, s.addFix), ctx.Err())
+	}
+	collectFirstMatch := func(camera media.CameraID, minutes iter.Seq2[int, candidateMinute]) {
+		previousCount := s.matchCount
+		for _, candidate := range minutes {
+			if err != nil || s.matchCount > previousCount {
+				return
+			}
+			collectMinute(camera, candidate)
+		}
+	}
+	// A sighting depends only on the first and the last matching minute, and on those that may have a closer fix.
+	for camera, minutes := range candidates {
+		collectFirstMatch(camera, slices.All(minutes))
+		if _, found := s.sightings[camera]; !found {
+			continue
+		}
+		collectFirstMatch(camera, slices.Backward(minutes))
+		slices.SortFunc(minutes, func(a, b candidateMinute) int { return cmp.Compare(a.minDistance, b.minDistance) })
+		for _, candidate := range minutes {
+			if err != nil || candidate.minDistance >= s.area.MeasureDistance(s.sightings[camera].Closest.Position) {
+				break
+			}
+			collectMinute(camera, candidate)
+		}
+	}
+	return err
 }
 
 func (d *disk) visitUnindexedFixes(isSelected func(media.CameraID) bool, visit func(Fix)) {

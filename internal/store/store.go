@@ -18,9 +18,10 @@ const stallChecksPerTimeout = 20
 
 // Store holds one node's recordings.
 type Store struct {
-	config  Config
-	disks   []*disk
-	metrics *metrics
+	config   Config
+	disks    []*disk
+	metrics  *metrics
+	reported *ReportedFixes
 
 	// queueMutex guards the fields below and each disk's queue. No other lock is taken under it.
 	queueMutex      sync.Mutex
@@ -40,7 +41,7 @@ func Open(config Config) (*Store, error) {
 	for _, dataDirectory := range config.Directories {
 		s.disks = append(s.disks, newDisk(s, dataDirectory))
 	}
-	s.metrics = newMetrics(s)
+	s.metrics, s.reported = newMetrics(s), newReportedFixes(s)
 	errs := s.openDisks()
 	if err := errors.Join(errs...); errors.Is(err, errIncompatible) || !slices.Contains(errs, nil) {
 		return nil, errors.Join(err, s.Close())
@@ -108,6 +109,7 @@ func (s *Store) Commit() {
 
 // Close releases the files, after Run has returned. It discards frames that are still queued.
 func (s *Store) Close() (err error) {
+	s.reported.close()
 	for _, d := range s.disks {
 		d.commitMutex.Lock()
 		d.maintenanceMutex.Lock()
