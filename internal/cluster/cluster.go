@@ -222,6 +222,11 @@ func (c *Cluster) IsSettled() bool { return c.supervisor.settled.Load() }
 // IsLeader reports whether this node's etcd member is the leader.
 func (c *Cluster) IsLeader() bool { return c.supervisor.prober.getOwnStatus().View.IsLeader }
 
+// SetStallSource tells the leader how long this node has recently stalled, so that it can move the node's vote.
+func (c *Cluster) SetStallSource(getStallTime func() time.Duration) {
+	c.supervisor.prober.getStallTime.Store(&getStallTime)
+}
+
 // Removed is closed once the node has been removed from the cluster. It should then stop.
 func (c *Cluster) Removed() <-chan struct{} { return c.removed }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/wait"
@@ -21,6 +23,10 @@ const (
 	// A poll that times out is repeated with twice the timeout, since it may be a large snapshot.
 	minPollTimeout = member.ChangesTimeout + 500*time.Millisecond
 	maxPollTimeout = 12 * time.Second
+	// Under sustained commits, a member is polled once in minPollInterval after a burst of pollBurst, so that the cost of
+	// the polls does not grow with the commit rate. A caller that waits for a revision lifts that limit.
+	minPollInterval = 50 * time.Millisecond
+	pollBurst       = 20
 )
 
 // followChanges keeps the mirror current until ctx ends.
@@ -29,7 +35,9 @@ func (s *store) followChanges(ctx context.Context) {
 	var group sync.WaitGroup
 	for range followedMemberCount {
 		group.Go(func() {
+			limiter := rate.NewLimiter(rate.Every(minPollInterval), pollBurst)
 			for timeout := minPollTimeout; ctx.Err() == nil; {
+				s.waitForPollTurn(ctx, limiter)
 				start := time.Now()
 				succeeded := s.endpoints.hasSeenLeader() && !s.isAheadOfEtcd() && s.pollOneMember(ctx, timeout, &followed)
 				if time.Since(start) < timeout || timeout >= maxPollTimeout {
@@ -44,6 +52,18 @@ func (s *store) followChanges(ctx context.Context) {
 		})
 	}
 	group.Wait()
+}
+
+func (s *store) waitForPollTurn(ctx context.Context, limiter *rate.Limiter) {
+	if limiter.Allow() || s.waiterCount.Load() > 0 {
+		return
+	}
+	select {
+	case <-time.After(minPollInterval):
+		limiter.Allow()
+	case <-s.waiterArrived:
+	case <-ctx.Done():
+	}
 }
 
 // pollOneMember waits for changes on the best member that is not being followed already.

@@ -30,6 +30,8 @@ type prober struct {
 	store     *store
 	local     *localMember
 	startedAt time.Time
+	// getStallTime is nil until Cluster.SetStallSource.
+	getStallTime atomic.Pointer[func() time.Duration]
 	// wake asks the supervisor for an early round.
 	wake chan struct{}
 	// refusedAsRemoved is set if a peer has answered in this round that this node was removed.
@@ -70,6 +72,9 @@ func (p *prober) getOwnStatus() voters.Status {
 	status.Address, status.Revision = p.local.template.Address, p.store.mirror.Revision()
 	if row, isListed := p.store.nodes.Get(status.Node); isListed {
 		status.Name = row.Name
+	}
+	if getStallTime := p.getStallTime.Load(); getStallTime != nil {
+		status.StallTime = (*getStallTime)()
 	}
 	lineage := p.store.getLineageState()
 	status.ListsSeveralVoters = lineage.ListsSeveralVoters && lineage.Number == member.GetLineage(status.Revision)

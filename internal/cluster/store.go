@@ -20,6 +20,7 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/wait"
 )
 
 // requestTimeout limits each call that needs a quorum.
@@ -34,6 +35,9 @@ type store struct {
 	endpoints   *endpoints
 	// applyMutex makes comparing an update with the mirror's revision and applying it atomic.
 	applyMutex sync.Mutex
+	// waiterCount counts the calls of waitForRevision that wait, and waiterArrived signals each.
+	waiterCount   atomic.Int32
+	waiterArrived chan struct{}
 	// catchUpMutex is held while the mirror is compared with a snapshot of etcd.
 	catchUpMutex sync.Mutex
 	// aheadRevision is the mirror's revision when it was found to be ahead of etcd, or 0.
@@ -69,6 +73,7 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 		return nil, err
 	}
 	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials, loadedAt: state.SavedAt}
+	s.waiterArrived = make(chan struct{}, followedMemberCount)
 	s.nodes = control.NewNodeTable(s, logger, nil)
 	self, _ := s.nodes.Get(state.Node)
 	s.joinRevision.Store(int64(cmp.Or(state.JoinRevision, self.JoinRevision, 1)))
@@ -129,6 +134,14 @@ func newPauseOp() control.Op {
 }
 
 func (s *store) waitForRevision(ctx context.Context, revision control.Revision) error {
+	if s.mirror.Revision() >= revision {
+		return nil
+	}
+	s.waiterCount.Add(1)
+	defer s.waiterCount.Add(-1)
+	for range followedMemberCount {
+		wait.Notify(s.waiterArrived)
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := s.mirror.WaitForRevision(ctx, revision); err != nil {

@@ -40,6 +40,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	var loopTickCount int64
+	tickedAt := media.Now()
 	m.heartbeat = NewHeartbeat(readWallOffset())
 	m.publishView()
 	for {
@@ -57,6 +58,10 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 			// The event loop reads the heartbeats. While it is blocked this node acts as if paused, and its peers take over.
 			previousCount := loopTickCount
 			if loopTickCount = m.config.Loop.CountTicks(); loopTickCount != previousCount {
+				now := media.Now()
+				m.stallTime.Store(int64(addTickToStallTime(m.GetStallTime(), now.Sub(tickedAt), m.IsDegraded())))
+				m.metrics.stallSeconds.Set(m.GetStallTime().Seconds())
+				tickedAt = now
 				m.runTick()
 			}
 		}
@@ -100,7 +105,14 @@ func (m *Mesh) sendHeartbeats() {
 			reachablePeers = append(reachablePeers, p)
 		}
 	}
-	if next.SlowPeers = m.classifyPeers(reachablePeers); !slices.Equal(next.SlowPeers, m.heartbeat.SlowPeers) {
+	// A report outlasts a suspicion. Otherwise a stalling node would count as healthy each time that it returns.
+	m.classifyPeers(reachablePeers)
+	for _, p := range m.sortedPeers {
+		if p.slowness.isActive() {
+			next.SlowPeers = append(next.SlowPeers, p.node)
+		}
+	}
+	if !slices.Equal(next.SlowPeers, m.heartbeat.SlowPeers) {
 		m.isViewStale.Store(true)
 	}
 	m.heartbeat = next

@@ -55,6 +55,8 @@ type Mesh struct {
 	peers      atomic.Pointer[map[NodeID]*peer]
 	view       atomic.Pointer[view]
 	isDegraded atomic.Bool
+	// stallTime is a time.Duration.
+	stallTime atomic.Int64
 	// isViewStale is set when an input of view has changed that is not the state of a link.
 	isViewStale atomic.Bool
 	// changed wakes the heartbeat goroutine before its next tick.

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	sentBytes, refusedMessages               [laneCount]prometheus.Counter
-	suspicions                               prometheus.Counter
-	reachablePeers, degradedNodes, openLinks prometheus.Gauge
+	sentBytes, refusedMessages                             [laneCount]prometheus.Counter
+	suspicions                                             prometheus.Counter
+	reachablePeers, degradedNodes, openLinks, stallSeconds prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -24,6 +24,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		suspicions:     newCounters("suspicions_total", "Times that a reachable peer became unreachable.").WithLabelValues(),
 		reachablePeers: newGauge("reachable_peers", "Nodes of this subcluster with which heartbeat round trips complete."),
 		openLinks:      newGauge("open_links", "Links to the subcluster, to the voters, and those opened on demand."),
+		stallSeconds:   newGauge("stall_seconds", "Time for which this process has stalled in about the last two minutes."),
 		degradedNodes:  newGauge("degraded_nodes", "Nodes that most of their peers find much slower than the rest."),
 	}
 	sentBytes := newCounters("sent_bytes_total", "Message bytes written to peers.", "lane")

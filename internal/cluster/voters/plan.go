@@ -83,6 +83,9 @@ func Plan(s LeaderState) Step {
 			return s.planRemoval(member)
 		}
 	}
+	if successor, exists := s.findSuccessor(); exists && s.stallsMoreThan(s.Leader, successor.Node()) {
+		return Step{ActionMoveLeader, successor}
+	}
 	return Step{}
 }
 
@@ -108,10 +111,8 @@ func (s LeaderState) planRemoval(removed Member) Step {
 	if removed.Node() != s.Leader {
 		return Step{ActionRemove, removed}
 	}
-	for _, member := range s.Members {
-		if member != removed && !member.Learner && s.isHealthy(member) {
-			return Step{ActionMoveLeader, member}
-		}
+	if successor, exists := s.findSuccessor(); exists {
+		return Step{ActionMoveLeader, successor}
 	}
 	return Step{}
 }
@@ -157,10 +158,10 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 		return node.Draining || !s.isAvailable(node.ID) || !isMember && (status.MemberName == "" || status.State == MemberRunning)
 	})
 	chosen := map[control.NodeID]bool{}
-	domainCounts := map[string]int{}
+	domainCounts, stalling := map[string]int{}, s.findStallingNodes(candidates)
 	for range countVoters(s.Nodes, candidates) {
 		slices.SortFunc(candidates, func(a, b control.NodeInfo) int {
-			return slices.Compare(s.rankNode(a, domainCounts), s.rankNode(b, domainCounts))
+			return slices.Compare(s.rankNode(a, domainCounts, stalling), s.rankNode(b, domainCounts, stalling))
 		})
 		best := candidates[0]
 		candidates, chosen[best.ID] = candidates[1:], true
@@ -168,13 +169,13 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 			domainCounts[best.FailureDomain]++
 		}
 	}
-	s.spreadOverSubclusters(chosen, candidates)
+	s.spreadOverSubclusters(chosen, candidates, stalling)
 	return chosen
 }
 
 // spreadOverSubclusters exchanges one of chosen for one of others in the same domain, if that lowers the imbalance between the
 // subclusters. The quorum then outlasts the overload or failure of one. An exchange ends, with a removal, before the next starts.
-func (s LeaderState) spreadOverSubclusters(chosen map[control.NodeID]bool, others []control.NodeInfo) {
+func (s LeaderState) spreadOverSubclusters(chosen map[control.NodeID]bool, others []control.NodeInfo, stalling map[control.NodeID]bool) {
 	isMember := func(node control.NodeInfo) bool {
 		_, exists := s.findMember(node.ID)
 		return exists
@@ -192,7 +193,7 @@ func (s LeaderState) spreadOverSubclusters(chosen map[control.NodeID]bool, other
 	for _, added := range others {
 		for _, removed := range slices.Backward(voters) {
 			difference := voterCounts[removed.Subcluster] - voterCounts[added.Subcluster]
-			if removed.FailureDomain == added.FailureDomain && !added.VoterOnly && difference > bestDifference {
+			if removed.FailureDomain == added.FailureDomain && !added.VoterOnly && !stalling[added.ID] && difference > bestDifference {
 				bestAdded, bestRemoved, bestDifference = added.ID, removed.ID, difference
 			}
 		}
@@ -206,6 +207,9 @@ func (s LeaderState) spreadOverSubclusters(chosen map[control.NodeID]bool, other
 func (s LeaderState) isAvailable(node control.NodeID) bool {
 	member, isMember := s.findMember(node)
 	_, answered := s.Statuses[node]
+	if !answered && isMember && s.Silences[node] >= lostSiteDelay && s.needsEveryStallingVoter() {
+		return false
+	}
 	// A stopped process never uses its vote again, and of three voters, a second one that restarts would wait for it. Five
 	// voters keep the vote, so that stopping them in turn does not leave two nodes that a restart needs.
 	hasStopped := s.ClosedPorts[node] && len(View{Members: s.Members}.ListVoterNames()) == smallVoterCount
@@ -213,14 +217,15 @@ func (s LeaderState) isAvailable(node control.NodeID) bool {
 }
 
 // rankNode returns a sort key; the lowest key is the best voter.
-func (s LeaderState) rankNode(node control.NodeInfo, domainCounts map[string]int) []int {
+func (s LeaderState) rankNode(node control.NodeInfo, domainCounts map[string]int, stalling map[control.NodeID]bool) []int {
 	member, isMember := s.findMember(node.ID)
 	_, answered := s.Statuses[node.ID]
 	isVoter := isMember && !member.Learner
 	// A domain that only votes gets a further vote last, so that it holds no majority over the nodes that serve.
 	isServingDomain := slices.ContainsFunc(s.Nodes, func(other control.NodeInfo) bool { return other.IsServing() && other.GetDomain() == node.GetDomain() })
 	return []int{
-		domainCounts[node.FailureDomain], rankTrueFirst(isServingDomain || domainCounts[node.FailureDomain] == 0), rankTrueFirst(node.VoterOnly),
+		domainCounts[node.FailureDomain], rankTrueFirst(isServingDomain || domainCounts[node.FailureDomain] == 0),
+		rankTrueFirst(!stalling[node.ID]), rankTrueFirst(node.VoterOnly),
 		rankTrueFirst(isVoter), rankTrueFirst(isMember), rankTrueFirst(answered), int(node.ID),
 	}
 }

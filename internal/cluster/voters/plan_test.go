@@ -27,12 +27,14 @@ func newLeaderState(domains ...string) *LeaderState {
 
 func (s *LeaderState) addMember(member Member) {
 	s.Members = append(s.Members, member)
-	s.Statuses[member.Node()] = Status{Node: member.Node(), MemberName: member.Name, State: MemberRunning, View: View{HasLeader: true}}
+	s.Statuses[member.Node()] = Status{
+		Node: member.Node(), MemberName: member.Name, State: MemberRunning, View: View{HasLeader: true}, StallTime: s.Statuses[member.Node()].StallTime,
+	}
 }
 
 func (s *LeaderState) restartNode(id control.NodeID) {
 	if status, answers := s.Statuses[id]; answers {
-		s.Statuses[id] = Status{Node: id, MemberName: status.MemberName + "x"}
+		s.Statuses[id] = Status{Node: id, MemberName: status.MemberName + "x", StallTime: status.StallTime}
 	}
 }
 

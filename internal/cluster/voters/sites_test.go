@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,6 +54,58 @@ func TestVotersSpreadOverSubclustersAndThenStay(t *testing.T) {
 				counts[s.Nodes[id-1].Subcluster]++
 				require.LessOrEqual(t, counts[s.Nodes[id-1].Subcluster], 2, "seed %d", seed)
 			}
+		}
+	}
+}
+
+func (s *LeaderState) setStallTime(id control.NodeID, stallTime time.Duration) {
+	status := s.Statuses[id]
+	status.StallTime = stallTime
+	s.Statuses[id] = status
+}
+
+func TestStallingNodeGivesUpItsVoteOnlyToAFarSteadierOneOfItsDomain(t *testing.T) {
+	s := newLeaderState(splitDomains("aaabbbcc")...)
+	require.Equal(t, []control.NodeID{1, 2, 4, 5, 7, 8}, s.applyAllSteps(t))
+	for id := range s.Statuses {
+		s.setStallTime(id, minStallTime+time.Duration(id%3)*time.Second)
+	}
+	require.Equal(t, Step{}, Plan(*s), "uniform overload")
+
+	s.setStallTime(1, time.Minute)
+	s.setStallTime(7, time.Minute)
+	silent := s.Statuses[5]
+	delete(s.Statuses, 5)
+	require.Equal(t, []control.NodeID{1, 2, 4, 5, 7, 8}, s.applyAllSteps(t), "a member is silent")
+	require.Equal(t, control.NodeID(4), s.Leader)
+
+	s.Statuses[5] = silent
+	require.Equal(t, []control.NodeID{2, 3, 4, 5, 7, 8}, s.applyAllSteps(t))
+}
+
+func TestLostSiteGivesUpAVoteEarlyIfARemainingVoterStalls(t *testing.T) {
+	s := newLeaderState(splitDomains("aaabbbccc")...)
+	s.applyAllSteps(t)
+	for _, id := range []control.NodeID{7, 8, 9} {
+		delete(s.Statuses, id)
+		s.Silences[id] = lostSiteDelay
+	}
+	require.Equal(t, Step{}, Plan(*s))
+	s.setStallTime(2, minStallTime)
+	require.Equal(t, []control.NodeID{1, 2, 4, 5, 8}, s.applyAllSteps(t))
+}
+
+func TestPlanConvergesWithAnyStallTimes(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		s := newLeaderState(splitDomains(strings.Repeat("abc", 1+random.IntN(6)))...)
+		s.applyAllSteps(t)
+		for range 10 {
+			node := &s.Nodes[random.IntN(len(s.Nodes))]
+			node.Subcluster = control.SubclusterID(random.IntN(3))
+			s.setStallTime(node.ID, time.Second<<random.IntN(6)/2)
+			s.applyAllSteps(t)
+			require.True(t, IsSettled(s.Nodes, s.Nodes, s.Members), "seed %d", seed)
 		}
 	}
 }
