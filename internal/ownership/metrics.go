@@ -18,7 +18,7 @@ type statistics struct {
 func (s *Service) getStatistics() statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return statistics{s.coordinator.Statistics(), s.coordinator.View().Loads()[s.config.Mesh.Self().Node]}
+	return statistics{s.coordinator.Statistics(), s.coordinator.View().GetLoad(s.config.Mesh.Self().Node)}
 }
 
 // logChanges writes one line for the record changes since previous, and returns the current counters.

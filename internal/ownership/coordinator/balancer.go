@@ -13,17 +13,22 @@ import (
 
 // Moves of working cameras are paced, because each costs a handshake and a resend of unacknowledged frames.
 const (
-	moveInterval             = 100 * time.Millisecond
-	maxHandOversPerInterval  = 64
-	maxRebalancesPerInterval = 8
+	moveInterval            = 100 * time.Millisecond
+	maxHandOversPerInterval = 64
+	// sheddingTokenCount is the cost of moving an unwatched camera off a degraded node, which is in no hurry.
+	sheddingTokenCount = 16
+	// In each planInterval, an owner moves rebalancePercent of its cameras, or minRebalanceCount, in one commit.
+	planInterval      = time.Second
+	rebalancePercent  = 3
+	minRebalanceCount = 32
 	// minHandOverEpochAge lets viewers fetch the history that a promoted replica has just published.
 	minHandOverEpochAge = 500 * time.Millisecond
 )
 
 // balancer paces the changes that no failure forces.
 type balancer struct {
-	nextMoveAt     media.Instant
-	handOverTokens int
+	nextMoveAt, nextPlanAt media.Instant
+	handOverTokens         int
 	// tokenQueue holds the cameras that found no token.
 	tokenQueue []*cameraState
 	// isRebalancing is set by an imbalance, and stays set until no move improves the balance.
@@ -57,6 +62,9 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 		return record.Pair{}
 	}
 	own, partner := c.view.Node(c.self.Node), c.view.Node(camera.record.GetPartner(c.self).Node)
+	if partner.IsOnlyDegraded() && !camera.isWatched() && !c.shouldShed(camera, own, partner, successor) {
+		return record.Pair{}
+	}
 	canWait := !partner.Health.Stopping && !partner.Health.Degraded
 	if !c.checkOrSchedule(camera, camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
 		return record.Pair{}
@@ -67,18 +75,33 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	return camera.newPair(own, successor)
 }
 
+// shouldShed reports whether an unwatched camera leaves a degraded partner. A move adds load, and a stall costs such a camera
+// nothing, so it waits for trouble that lasts and for nodes that have had none. An idle camera stays.
+func (c *Coordinator) shouldShed(camera *cameraState, own, partner, successor *placement.Node) bool {
+	sheddingAt := max(partner.GetSheddingTime(), successor.TrustedAt())
+	if camera.record.Owner != c.self {
+		sheddingAt = max(sheddingAt, own.TrustedAt())
+	}
+	return camera.status.IsActive && !successor.Health.Overloaded && c.checkOrSchedule(camera, sheddingAt)
+}
+
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
 func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
-	if partner := c.view.Node(camera.record.GetPartner(c.self).Node); camera.isWatched() && partner != nil && partner.Health.Degraded {
+	tokenCount := 1
+	switch partner := c.view.Node(camera.record.GetPartner(c.self).Node); {
+	case partner == nil || !partner.Health.Degraded:
+	case camera.isWatched():
 		return true
+	case partner.IsOnlyDegraded():
+		tokenCount = sheddingTokenCount
 	}
-	if c.handOverTokens == 0 {
+	if c.handOverTokens <= 0 {
 		if !camera.isAwaitingToken {
 			camera.isAwaitingToken, c.tokenQueue = true, append(c.tokenQueue, camera)
 		}
 		return false
 	}
-	c.handOverTokens--
+	c.handOverTokens -= tokenCount
 	return true
 }
 
@@ -92,14 +115,23 @@ func (c *Coordinator) runBalancer() {
 		c.tokenQueue[0], c.tokenQueue, camera.isAwaitingToken = nil, c.tokenQueue[1:], false
 		c.evaluateListedCamera(camera)
 	}
-	if c.reads.isBusy() || (!c.isRebalancing && !c.view.IsImbalanced(c.now)) {
-		return
+	if c.now >= c.nextPlanAt && c.isCalm() && (c.isRebalancing || c.view.IsImbalanced(c.now)) {
+		c.nextPlanAt = c.now.Add(planInterval)
+		c.planRebalancing()
 	}
+}
+
+// isCalm reports whether the nodes and the control store have had no trouble for a while, and this process has no other work for it.
+func (c *Coordinator) isCalm() bool {
+	return !c.reads.isBusy() && c.now >= max(c.view.GetCalmTime(), c.outage.calmAt)
+}
+
+func (c *Coordinator) planRebalancing() {
 	if c.isRebalancing = len(c.view.ChooseMoves(c.now)) > 0; !c.isRebalancing {
 		return
 	}
 	movable, requestedCount := c.findMovableCameras()
-	for range maxRebalancesPerInterval - requestedCount {
+	for range max(c.view.GetLoad(c.self.Node).Owned*rebalancePercent/100, minRebalanceCount) - requestedCount {
 		moves := c.view.ChooseMoves(c.now)
 		index := slices.IndexFunc(moves, func(move placement.Move) bool { return len(movable[move.Replica.Member]) > 0 })
 		if index < 0 {

@@ -82,20 +82,20 @@ func TestLoadIsBalancedWithinOneFailureDomain(t *testing.T) {
 
 func TestRebalancingMovesStreamingAndOfflineCamerasInProportion(t *testing.T) {
 	c := newTestCoordinator(2, 2, "")
-	for id := range media.CameraID(40) {
-		c.addCamera(id+1, 1, 2, id >= 20)
+	for id := range media.CameraID(160) {
+		c.addCamera(id+1, 1, 2, id >= 80)
 	}
 	moved := c.answerRead(t, newInstant(10), newInstant(10))
-	require.Len(t, moved, maxRebalancesPerInterval)
-	assert.Len(t, slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 20 }), maxRebalancesPerInterval/2)
+	require.Len(t, moved, minRebalanceCount)
+	assert.Len(t, slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 80 }), minRebalanceCount/2)
 }
 
 func TestRebalancingMovesCamerasFromTheWholeRangeOfIDs(t *testing.T) {
 	c := newTestCoordinator(2, 2, "")
-	for id := range media.CameraID(40) {
+	for id := range media.CameraID(160) {
 		c.addCamera(id+1, 1, 2, true)
 	}
 	moved := c.answerRead(t, newInstant(10), newInstant(10))
-	require.Len(t, moved, maxRebalancesPerInterval)
-	assert.InDelta(t, maxRebalancesPerInterval/2, len(slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 20 })), 1)
+	require.Len(t, moved, minRebalanceCount)
+	assert.InDelta(t, minRebalanceCount/2, len(slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 80 })), 1)
 }

@@ -71,7 +71,8 @@ func (c *Coordinator) evaluateCamera(camera *cameraState) {
 	c.statistics.Evaluations++
 	switch {
 	case camera.phase == phaseQueued:
-		c.reads.queueRead(camera)
+		_, reason := c.planChange(camera)
+		c.reads.queueRead(camera, reason)
 	case camera.phase == phaseIdle && c.checkOrSchedule(camera, camera.retryAt):
 		c.startChange(camera)
 	}
@@ -81,14 +82,14 @@ func (c *Coordinator) evaluateCamera(camera *cameraState) {
 func (c *Coordinator) startChange(camera *cameraState) {
 	switch next, reason := c.planChange(camera); {
 	case len(camera.commands) > 0 || next == nil && c.shouldReadAhead(camera):
-		c.reads.queueRead(camera)
+		c.reads.queueRead(camera, reason)
 	case next == nil:
 		c.delegateCamera(camera)
 	case c.hasReadAhead(camera, reason):
 		camera.priority = priorityWatched
 		c.proposeChange(camera)
 	case reason != ReasonHandOver || c.takeHandOverToken(camera):
-		c.reads.queueRead(camera)
+		c.reads.queueRead(camera, reason)
 	}
 }
 

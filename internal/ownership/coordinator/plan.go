@@ -2,11 +2,15 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
+
+// previousLifetime is how long an owner leaves Record.Previous in place. The camera's next move often replaces it before.
+const previousLifetime = 10 * time.Second
 
 // Reason says why a record changes.
 type Reason uint8
@@ -59,7 +63,8 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
 	endsPrevious := camera.record.Previous.IsAssigned() && camera.record.Owner == c.self
 	if !pair.IsAssigned() {
-		if !addsSpool && !camera.hasCopiedSpool && !endsPrevious && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
+		isPreviousDue := endsPrevious && c.checkOrSchedule(camera, camera.pairAppliedAt.Add(previousLifetime))
+		if !addsSpool && !camera.hasCopiedSpool && !isPreviousDue && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
 			return nil, 0
 		}
 		pair, reason = camera.record.Pair, ReasonMetadata

@@ -13,7 +13,7 @@ const (
 	maxRequestCameras = 256
 	// backgroundCameras is divided among the cluster's nodes to give the size of a background request, which is at least
 	// minBackgroundRequestCameras.
-	backgroundCameras           = 2048
+	backgroundCameras           = 4096
 	minBackgroundRequestCameras = 32
 	// After a failed request, background reads wait for a time that doubles from retryInterval up to maxRetryInterval.
 	retryInterval    = 100 * time.Millisecond
@@ -41,8 +41,11 @@ type readQueue struct {
 	nextBackgroundAt media.Instant
 }
 
-func (s *cameraState) getPriority() priority {
+// getPriority returns the priority of a change for reason.
+func (s *cameraState) getPriority(reason Reason) priority {
 	switch {
+	case (reason == ReasonRebalance || reason == ReasonMetadata && s.newSpool == 0) && len(s.commands) == 0:
+		return priorityIdle
 	case s.isWatched():
 		return priorityWatched
 	case len(s.commands) > 0:
@@ -55,8 +58,8 @@ func (s *cameraState) getPriority() priority {
 }
 
 // queueRead queues the camera, or promotes it if it is queued.
-func (q *readQueue) queueRead(camera *cameraState) {
-	if next := camera.getPriority(); camera.phase != phaseQueued || next < camera.priority {
+func (q *readQueue) queueRead(camera *cameraState, reason Reason) {
+	if next := camera.getPriority(reason); camera.phase != phaseQueued || next < camera.priority {
 		camera.phase, camera.priority = phaseQueued, next
 		q.queues[next] = append(q.queues[next], camera)
 	}

@@ -38,7 +38,9 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 	default:
 		proposal.Previous = record.Pair{}
 		for _, pair := range current.ListRunningPairs() {
-			c.startSeal(camera, pair)
+			if pair == current.Pair || !c.hasPreviousEnded(camera) {
+				c.startSeal(camera, pair)
+			}
 		}
 	}
 	if len(camera.endingPairs) == 0 {
@@ -54,7 +56,14 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 // loss of the quorum in between does not stop a working camera.
 func (c *Coordinator) canMoveWithoutSeal(camera *cameraState) bool {
 	return (camera.reason == ReasonHandOver || camera.reason == ReasonRebalance) &&
-		camera.record.HasMember(camera.proposal.Owner) && !camera.record.Previous.IsAssigned()
+		camera.record.HasMember(camera.proposal.Owner) && c.hasPreviousEnded(camera)
+}
+
+// hasPreviousEnded reports whether the epoch of Record.Previous, if any, is known to have stopped. The owner stops it by
+// applying the record, and a replica is synchronized only after that.
+func (c *Coordinator) hasPreviousEnded(camera *cameraState) bool {
+	current := camera.record
+	return !current.Previous.IsAssigned() || current.Owner == c.self || current.Replica == c.self && camera.status.IsSynchronized
 }
 
 func (c *Coordinator) startSeal(camera *cameraState, pair record.Pair) {

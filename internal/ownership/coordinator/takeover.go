@@ -29,6 +29,8 @@ const (
 // that was cut off, so the silence of others proves nothing.
 type controlOutage struct {
 	endedAt media.Instant
+	// calmAt follows the last slow or failed response.
+	calmAt media.Instant
 	// wasSlow and hasFailed describe the last response.
 	wasSlow, hasFailed bool
 }
@@ -39,7 +41,9 @@ func (o *controlOutage) observeResponse(startedAt, now media.Instant, err error)
 	if err == nil && (o.hasFailed || isSlow && !o.wasSlow) {
 		o.endedAt = now
 	}
-	o.wasSlow, o.hasFailed = isSlow, err != nil
+	if o.wasSlow, o.hasFailed = isSlow, err != nil; o.wasSlow || o.hasFailed {
+		o.calmAt = now.Add(placement.StableDuration)
+	}
 }
 
 // needsTakeover reports whether this member should seal the epoch and continue with another partner.

@@ -28,7 +28,7 @@ type Move struct {
 func (v *View) getBalancedNodes(now media.Instant) (nodes []*Node, meanOwned float64) {
 	ownedCount := 0
 	for _, node := range v.nodes {
-		if node.isCandidate() && node.Penalty() == 0 && !node.IsLate && now >= node.StableAt() {
+		if node.isCandidate() && node.Penalty() == 0 && !node.IsLate && now >= node.TrustedAt() {
 			nodes = append(nodes, node)
 			ownedCount += v.loads[node.Info.ID].Owned
 		}

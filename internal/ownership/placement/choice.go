@@ -69,6 +69,9 @@ func (v *View) addLoad(pair record.Pair, count int) {
 	v.pairLoads[nodePair{pair.Owner.Node, pair.Replica.Node}] += count
 }
 
+// GetLoad returns the load of one node.
+func (v *View) GetLoad(node mesh.NodeID) Load { return v.loads[node] }
+
 // Loads returns a copy of every node's load.
 func (v *View) Loads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
 
@@ -101,6 +104,9 @@ func (v *View) chooseNode(camera media.CameraID, rateNode func(*Node) (penalty, 
 		node := v.nodes[(uint64(camera)+uint64(offset))%uint64(len(v.nodes))]
 		penalty, load, isAllowed := rateNode(node)
 		cost := [3]int{penalty, 0, load}
+		if node.probation.duration > 0 && v.observedAt < node.TrustedAt() { // No trusted node gets over twice its share.
+			cost[2] = 2*load + 1
+		}
 		if node.IsLate { // The nodes of a failed site are suspected one by one.
 			cost[0] += penaltyDegraded
 		}

@@ -24,6 +24,9 @@ type Node struct {
 	// ChangedAt is when Reachable or the process last changed.
 	ChangedAt media.Instant
 	damping   damping
+	probation probation
+	// hasBeenReachable refers to the current process.
+	hasBeenReachable bool
 	// isReachedByLink is set if a voter or another node with a link to this one reaches the node.
 	isReachedByLink bool
 }
@@ -41,6 +44,7 @@ type View struct {
 	subclusters []*subcluster
 	loads       map[mesh.NodeID]Load
 	pairLoads   map[nodePair]int
+	observedAt  media.Instant
 	// majorityReachedAt is when this process last began to reach a majority of nodes.
 	majorityReachedAt media.Instant
 	reachesMajority   bool
@@ -64,6 +68,7 @@ type Observation struct {
 // ApplyObservation replaces the nodes' states.
 func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 	previous := v.nodesByID
+	v.observedAt = now
 	v.nodes, v.peers, v.nodesByID = nil, nil, make(map[mesh.NodeID]*Node, len(observation.Nodes))
 	for _, info := range observation.Nodes {
 		node := previous[info.ID]
@@ -110,9 +115,16 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 }
 
 func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
-	if state.Reachable && !n.Reachable && state.Member == n.Member {
-		n.damping.recordReturn(now, now.Sub(n.ChangedAt))
+	switch absence := now.Sub(n.ChangedAt); {
+	case !state.Reachable || state.Member != n.Member:
+	case !n.Reachable && absence <= falseSuspicionLimit && n.hasBeenReachable:
+		n.damping.recordReturn(now, absence)
+		n.probation.recordTrouble(now)
+	case n.Reachable && n.IsLate && !state.IsLate:
+		n.damping.recordLateness(now)
 	}
+	n.hasBeenReachable = state.Reachable || n.hasBeenReachable && state.Member == n.Member
+	n.probation.observeDegradation(now, n.Health.Degraded, state.Health.Degraded)
 	if state.Reachable != n.Reachable || state.Member.Process != n.Member.Process {
 		n.ChangedAt = now
 	}
@@ -191,9 +203,7 @@ func (v *View) IsResponsible(camera media.CameraID) bool {
 func (n *Node) SuspicionDelay() time.Duration { return n.damping.getDelay(n.ChangedAt) }
 
 // StableAt returns the time from which the node may take cameras from a working pair.
-func (n *Node) StableAt() media.Instant {
-	return n.ChangedAt.Add(StableDuration + stabilityFactor*n.SuspicionDelay())
-}
+func (n *Node) StableAt() media.Instant { return n.ChangedAt.Add(StableDuration) }
 
 func (n *Node) isCandidate() bool { return n.Reachable && !n.Info.VoterOnly }
 

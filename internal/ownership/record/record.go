@@ -46,7 +46,7 @@ type Record struct {
 	Revision control.Revision `json:"-" cbor:"revision"`
 	Pair
 	// Previous is the pair from which a working camera was moved without a seal. Owner is one of its members,
-	// and stops it by applying this record. Until Owner has then removed it, the end of Pair must seal it too.
+	// and stops it by applying this record. The end of Pair must seal it too, unless that is known. Owner removes it later.
 	Previous Pair `json:"previous,omitzero"`
 	// Unsealed lists earlier epochs that were replaced while both members were unreachable. Each may
 	// still be running.

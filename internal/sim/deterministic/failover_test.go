@@ -176,9 +176,7 @@ func TestRevocationStaysPendingWhileBothMembersAreCutOff(t *testing.T) {
 	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
 	c := s.cameras[0]
 	members := c.getMemberNodes()
-	for path, member := range members {
-		c.agent.firstEdgeIndexes[path] = int(member.info.ID) - 1
-	}
+	c.agent.onlyEdge = members[0] // An agent that also reaches other nodes keeps leaving the pair for them.
 	heal := s.isolateNodes(members...)
 	c.revokeKey(func() { s.scheduleAfter(time.Second, c.rotateKey) })
 	s.runFor(5 * time.Second)
@@ -186,6 +184,7 @@ func TestRevocationStaysPendingWhileBothMembersAreCutOff(t *testing.T) {
 	assert.Zero(t, s.summary.Revocations)
 	assert.Greater(t, s.summary.AcknowledgedFrames, uint64(40), "the isolated pair is still running")
 	heal()
+	c.agent.onlyEdge = nil
 	s.runFor(time.Second)
 	assert.EqualValues(t, 1, s.summary.Revocations)
 	requireRecovery(t, s)

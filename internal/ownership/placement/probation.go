@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// lastingDegradation is how long a node must be degraded before its unwatched cameras leave. One stall degrades it for 5 s.
+	// Time without degradation cancels half as much.
+	lastingDegradation = 8 * time.Second
+	// A probation lasts StableDuration after the first trouble, and doubles with each relapse up to maxProbation.
+	maxProbation = 10 * time.Minute
+	// troubleMemory is the time after a probation in which new trouble is a relapse.
+	troubleMemory = 5 * time.Minute
+)
+
+// probation is a node's history of degradation and false suspicions. See journal/stalling-hosts.md.
+type probation struct {
+	// duration is zero for a node that has had no trouble.
+	duration time.Duration
+	// troubledAt is when the last trouble was observed, and relapsedAt when duration last changed.
+	troubledAt, relapsedAt media.Instant
+	// degradedTime is valid at observedAt.
+	degradedTime time.Duration
+	observedAt   media.Instant
+}
+
+// recordTrouble counts the start of a degradation or the end of a false suspicion. Those that follow each other closely are one.
+func (p *probation) recordTrouble(now media.Instant) {
+	switch {
+	case p.duration == 0 || now.Sub(p.troubledAt) > p.duration+troubleMemory:
+		p.duration, p.relapsedAt = StableDuration, now
+	case now.Sub(p.relapsedAt) >= StableDuration:
+		p.duration, p.relapsedAt = min(2*p.duration, maxProbation), now
+	}
+	p.troubledAt = now
+}
+
+// observeDegradation accounts for the time since the last call, in which the node was degraded if wasDegraded is set.
+func (p *probation) observeDegradation(now media.Instant, wasDegraded, isDegraded bool) {
+	if elapsed := now.Sub(p.observedAt); wasDegraded {
+		p.degradedTime, p.troubledAt = min(p.degradedTime+elapsed, 2*lastingDegradation), now
+	} else {
+		p.degradedTime = max(p.degradedTime-elapsed/2, 0)
+	}
+	if p.observedAt = now; isDegraded && !wasDegraded {
+		p.recordTrouble(now)
+	}
+}
+
+// TrustedAt returns the time from which the node may take cameras that need not move: the end of its probation.
+func (n *Node) TrustedAt() media.Instant {
+	if n.probation.duration == 0 {
+		return n.StableAt()
+	}
+	return max(n.StableAt(), n.probation.troubledAt.Add(n.probation.duration))
+}
+
+// IsOnlyDegraded reports whether the node is slow, and has no other reason to give up its cameras.
+func (n *Node) IsOnlyDegraded() bool { return n.Penalty() == penaltyDegraded && !n.Info.Draining }
+
+// GetSheddingTime returns when a node that stays degraded has been so for lastingDegradation.
+func (n *Node) GetSheddingTime() media.Instant {
+	return n.probation.observedAt.Add(lastingDegradation - n.probation.degradedTime)
+}
+
+// GetCalmTime returns when no node of the subcluster has been suspected, returned or become degraded for StableDuration.
+func (v *View) GetCalmTime() (calmAt media.Instant) {
+	for _, node := range v.nodes {
+		if calmAt = max(calmAt, node.StableAt()); node.probation.duration > 0 {
+			calmAt = max(calmAt, node.probation.relapsedAt.Add(StableDuration))
+		}
+	}
+	return calmAt
+}
