@@ -16,6 +16,8 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -27,11 +29,12 @@ const (
 	cameraViewPath     = apiPrefix + "/camera-view"
 	viewSilenceTimeout = 3 * ViewHeartbeatInterval
 	viewHedgeDelay     = 100 * time.Millisecond
+	viewProbeInterval  = 500 * time.Millisecond
 	maxViewUpdateSize  = 16 << 20
 )
 
 // FollowCameras yields the updates of one stream of view, as the console receives them. Its last value is an error, also if the
-// node falls silent, or has no quorum while another has one. The caller then calls it again, and starts with no cameras and no units.
+// node falls silent, or is cut off while another is not. The caller then calls it again, and starts with no cameras and no units.
 func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[CameraViewUpdate, error] {
 	return func(yield func(CameraViewUpdate, error) bool) {
 		var searches sync.WaitGroup
@@ -54,12 +57,13 @@ func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[C
 				c.avoidAddress(stream.baseURL)
 				err = fmt.Errorf("follow cameras on %s: %w", stream.baseURL, err)
 			}
-			if update.NoQuorum && !isSearching.Swap(true) {
+			if (update.NoQuorum || update.Partial) && !isSearching.Swap(true) {
 				searches.Go(func() {
 					defer isSearching.Store(false)
-					if c.preferNodeWithQuorum(ctx) {
-						cancel(errors.New("the node of the camera view has no quorum, and another node has one"))
+					if c.preferCompleteNode(ctx, stream.baseURL) {
+						cancel(errors.New("the node of the camera view is cut off, and another node is not"))
 					}
+					_ = wait.Sleep(ctx, viewProbeInterval)
 				})
 			}
 			if !yield(update, err) || err != nil {
@@ -67,6 +71,23 @@ func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[C
 			}
 		}
 	}
+}
+
+// preferCompleteNode asks one random node other than current, so that an outage does not multiply the requests. If that has a
+// quorum and an index node, it becomes the first address.
+func (c *Client) preferCompleteNode(ctx context.Context, current string) (isFound bool) {
+	others := slices.DeleteFunc(slices.Clone(c.addresses()), func(baseURL string) bool { return baseURL == current })
+	if len(others) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, viewSilenceTimeout)
+	defer cancel()
+	baseURL := others[rand.IntN(len(others))]
+	if isMarked, err := c.probeNode(ctx, baseURL, apiPrefix+"/alarms"); isMarked || err != nil {
+		return false
+	}
+	c.preferAddress(baseURL)
+	return true
 }
 
 // viewStream is the result of one attempt to open a view's WebSocket.

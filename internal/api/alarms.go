@@ -45,8 +45,12 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 }
 
 func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
+	state := s.readClusterState()
+	if state.overview.PartialFor >= minPartialDuration {
+		c.markLocalAnswer()
+	}
 	return client.AlarmList{
-		Alarms: s.listAlarms(s.readClusterState(false), c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
+		Alarms: s.listAlarms(state, c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
 		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
 	}, nil
 }
@@ -69,7 +73,7 @@ func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []reco
 	alarms.add(state.hasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
 		"Node cut off from the quorum; check its control port: %s.", formatNodeNames(state.cutOffNames, nodes))
 	alarms.add(state.overview.PartialFor >= minPartialDuration, client.AlarmNoIndexNode,
-		"This node reaches no index node. It has only its own cameras' states and positions, and may lack alerts.")
+		"This node is cut off from the index nodes. It lacks the states and positions of most cameras, and may lack alerts.")
 	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {

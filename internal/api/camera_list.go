@@ -30,6 +30,18 @@ type cameraMatch struct {
 	position int
 }
 
+// serveFromStatuses is serveOnIndexNode for a handler that reads the node's own table of statuses.
+func serveFromStatuses(e endpoint) endpoint {
+	handle := e.handle
+	e.handle = func(c *call) error {
+		if err := c.server.Directory.WaitUntilMerged(c.ctx); err != nil {
+			return err
+		}
+		return handle(c)
+	}
+	return serveOnIndexNode(e)
+}
+
 func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	name := c.query.readString("name")
 	search, group := textmatch.Fold(c.query.readString("search")), strings.ToLower(c.query.readString("group"))

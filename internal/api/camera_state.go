@@ -86,6 +86,9 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		return client.CameraDetail{}, err
 	}
 	observed := s.Directory.Observe(c.ctx, camera.ID)
+	if observed.IsPartial {
+		c.markLocalAnswer()
+	}
 	status := &observed.Status
 	detail := client.CameraDetail{
 		Camera:            s.Directory.DescribeCamera(camera, &observed),

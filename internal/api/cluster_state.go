@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"maps"
 	"slices"
 
 	"example.com/fieldcam/client"
@@ -15,9 +14,8 @@ import (
 
 // subclusterReport is what only the nodes of a subcluster know. It reaches the others in a directory.Report.
 type subclusterReport struct {
-	Storage     recording.Status
-	OwnedCounts map[mesh.NodeID]int
-	Shortages   []controller.Shortage
+	Storage   recording.Status
+	Shortages []controller.Shortage
 }
 
 // decodedReports holds the reports of one overview, which every request shares until the next.
@@ -51,24 +49,15 @@ func (s *Server) BuildReport() *directory.Report {
 		}
 	}
 	var err error
-	if report.Data, err = json.Marshal(s.readOwnSubcluster(true)); err != nil {
+	if report.Data, err = json.Marshal(s.readOwnSubcluster()); err != nil {
 		s.Logger.Error("cannot encode the report of the subcluster", "error", err)
 		return nil
 	}
 	return report
 }
 
-// readOwnSubcluster takes the coordinator's lock only if needsCounts is set.
-func (s *Server) readOwnSubcluster(needsCounts bool) subclusterReport {
-	report := subclusterReport{Storage: s.Recording.Status(), OwnedCounts: map[mesh.NodeID]int{}, Shortages: s.ListShortages()}
-	if !needsCounts {
-		return report
-	}
-	loads := s.Ownership.Loads()
-	for _, node := range s.Nodes.ListSubclusterOf(s.Mesh.Self().Node) {
-		report.OwnedCounts[node.ID] = loads[node.ID].Owned
-	}
-	return report
+func (s *Server) readOwnSubcluster() subclusterReport {
+	return subclusterReport{Storage: s.Recording.Status(), Shortages: s.ListShortages()}
 }
 
 func (s *Server) decodeReports(overview *directory.Overview) map[control.SubclusterID]subclusterReport {
@@ -91,9 +80,9 @@ func (s *Server) decodeReports(overview *directory.Overview) map[control.Subclus
 	return decoded.bySubcluster
 }
 
-func (s *Server) readClusterState(needsCounts bool) *clusterState {
+func (s *Server) readClusterState() *clusterState {
 	overview := s.Directory.GetOverview()
-	return s.joinClusterState(overview, s.readOwnSubcluster(needsCounts), s.decodeReports(overview))
+	return s.joinClusterState(overview, s.readOwnSubcluster(), s.decodeReports(overview))
 }
 
 // joinClusterState takes the figures of a subcluster with no report as unknown.
@@ -102,23 +91,21 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 	state := &clusterState{hasQuorum: !s.lacksQuorum(), shortages: slices.Clone(own.Shortages), overview: overview}
 	nodes := s.Nodes.List()
 	self, _ := s.Nodes.Get(s.Mesh.Self().Node)
-	storages, ownedCounts := []recording.Status{own.Storage}, map[mesh.NodeID]int{}
+	storages := []recording.Status{own.Storage}
 	for _, subcluster := range control.ListSubclusters(nodes) {
 		if subcluster == self.Subcluster {
 			continue
 		}
 		report := others[subcluster]
 		storages = append(storages, report.Storage)
-		maps.Copy(ownedCounts, report.OwnedCounts)
 		for _, shortage := range report.Shortages {
 			if !slices.ContainsFunc(state.shortages, func(known controller.Shortage) bool { return known.Scope == shortage.Scope }) {
 				state.shortages = append(state.shortages, shortage)
 			}
 		}
 	}
-	maps.Copy(ownedCounts, own.OwnedCounts)
 	state.storage = recording.MergeStatuses(storages...)
-	state.nodes = s.describeNodes(nodes, state.storage, ownedCounts)
+	state.nodes = s.describeNodes(nodes, state.storage)
 	states := s.Mesh.ListNodeStates()
 	for _, node := range nodes {
 		if peer, _ := mesh.FindState(states, node.ID); peer.Reachable && peer.Health.LacksQuorum {
@@ -129,7 +116,7 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 }
 
 // describeNodes joins the node table, the failure detector and the storage status.
-func (s *Server) describeNodes(nodes []control.NodeInfo, storage recording.Status, ownedCounts map[mesh.NodeID]int) []client.NodeStatus {
+func (s *Server) describeNodes(nodes []control.NodeInfo, storage recording.Status) []client.NodeStatus {
 	states, clockOffsets := s.Mesh.ListNodeStates(), s.Mesh.ClockOffsets()
 	stores := map[int]recording.NodeStatus{}
 	for _, store := range storage.Nodes {
@@ -145,7 +132,7 @@ func (s *Server) describeNodes(nodes []control.NodeInfo, storage recording.Statu
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain, Subcluster: int(info.Subcluster),
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
-			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(), OwnedCameraCount: ownedCounts[info.ID],
+			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
 		if info.Draining {
 			node.EvacuationBlocker, node.EvacuationStuck = store.EvacuationBlocker, store.IsEvacuationStuck

@@ -50,12 +50,12 @@ func TestClusterStateJoinsTheReportsOfAllSubclusters(t *testing.T) {
 	assert.False(t, server.joinClusterState(&directory.Overview{}, own, others).storage.RepairComplete, "with no report of one subcluster")
 
 	complete.Nodes = []recording.NodeStatus{{Node: 60, Disks: []store.DiskStatus{{FreeBytes: 7}, {Failed: true}}}}
-	others[4] = subclusterReport{Storage: complete, OwnedCounts: map[mesh.NodeID]int{60: 800}}
+	others[4] = subclusterReport{Storage: complete}
 	state := server.joinClusterState(&directory.Overview{}, own, others)
 	assert.True(t, state.storage.RepairComplete)
 	assert.Equal(t, []controller.Shortage{shortage}, state.shortages)
 	assert.Equal(t, client.NodeStatus{
-		ID: 60, Name: "node60", FailureDomain: "site2", Subcluster: 4, Reachable: true, OwnedCameraCount: 800, FreeBytes: 7, FailedDiskCount: 1,
+		ID: 60, Name: "node60", FailureDomain: "site2", Subcluster: 4, Reachable: true, FreeBytes: 7, FailedDiskCount: 1,
 	}, state.nodes[59])
 	assert.Equal(t, []client.Alarm{{Kind: client.AlarmDiskFault, Message: "A disk is full, stalled or failed on: node60."}},
 		server.computeAlarms(viewer, state, nil))

@@ -70,7 +70,7 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	state := c.server.readClusterState(false)
+	state := c.server.readClusterState()
 	alarms := c.server.listAlarms(state, auth.Grant{Role: administrator, Groups: []string{auth.AllGroups}})
 	for _, kind := range alarmKinds {
 		value := 0.0

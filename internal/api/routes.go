@@ -40,7 +40,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/sign-in-links", viewer, exchangeJSON(s.createSignInLink)},
 		{"POST " + downloadLinksPath, viewer, exchangeJSON(s.createDownloadLink)},
 
-		{"GET /api/v1/cameras", viewer, serveOnIndexNode(serveJSON(s.listCameras,
+		{"GET /api/v1/cameras", viewer, serveFromStatuses(serveJSON(s.listCameras,
 			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "position_since",
 			"no_position_since", "near", "sort", "offset", "limit"))},
 		{"GET /api/v1/camera-view", viewer, serveStream("", s.serveCameraView)},
@@ -87,9 +87,9 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/map/tile", viewer, serveStream("application/octet-stream", s.serveMapTile, "z", "x", "y")},
 		{"GET /api/v1/map/places", viewer, serveJSON(s.searchPlaces, "address")},
 
-		{"GET /api/v1/positions", viewer, serveOnIndexNode(serveJSON(s.listPositions))},
-		{"GET /api/v1/positions/extent", viewer, serveOnIndexNode(serveJSON(s.findPositionExtent))},
-		{"GET /api/v1/positions/search", viewer, serveOnIndexNode(serveJSON(s.searchPositions,
+		{"GET /api/v1/positions", viewer, serveFromStatuses(serveJSON(s.listPositions))},
+		{"GET /api/v1/positions/extent", viewer, serveFromStatuses(serveJSON(s.findPositionExtent))},
+		{"GET /api/v1/positions/search", viewer, serveFromStatuses(serveJSON(s.searchPositions,
 			"bbox", "latitude", "longitude", "radius_m", "start", "end", "incomplete"))},
 		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},
 

@@ -39,7 +39,10 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	if err != nil {
 		return client.Status{}, err
 	}
-	state := s.readClusterState(true)
+	if summary.IsPartial {
+		c.markLocalAnswer()
+	}
+	state := s.readClusterState()
 	storage := state.storage
 	status := client.Status{
 		Version:      s.Version,
@@ -57,7 +60,9 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 		},
 	}
 	status.Advice, status.CriticalDomains = adviseOnLayout(s.Nodes.List())
+	loads := s.Ownership.Loads()
 	for index, node := range status.Nodes {
+		status.Nodes[index].OwnedCameraCount = loads[mesh.NodeID(node.ID)].Owned
 		status.Nodes[index].Index = slices.Contains(s.Index.ListIndexNodes(), mesh.NodeID(node.ID))
 		if node.Reachable {
 			status.Storage.UsedBytes += node.UsedBytes

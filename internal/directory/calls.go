@@ -43,22 +43,22 @@ func (d *Directory) registerCalls() {
 // newCall makes the caller of a new index node, which lacks statuses, try the next.
 func newCall[Request, Response any](d *Directory, name string, answer func(Request) Response) index.Call[Request, Response] {
 	method := rpc.Method[Request, Response]{Path: "/directory/v1/" + name, MaxRequestBytes: maxRequestBytes}
-	return index.NewCall(d.config.Index, method, callTimeout, func(_ context.Context, request Request) (response Response, err error) {
-		if !d.parts.IsMerged() {
-			return response, index.ErrMerging
+	return index.NewCall(d.config.Index, method, callTimeout, func(ctx context.Context, request Request) (response Response, err error) {
+		if err := d.parts.WaitUntilMerged(ctx); err != nil {
+			return response, err
 		}
 		return answer(request), nil
 	})
 }
 
-// callOrAnswer returns the response of an index node, or else that of this node's own table.
-func callOrAnswer[Request, Response any](
-	ctx context.Context, d *Directory, call index.Call[Request, Response], answer func(Request) Response, request Request,
-) (response Response, isPartial bool, err error) {
+// callOrAnswer returns the response of an index node, or else that of this node's own table. It fails only if ctx has ended.
+func callOrAnswer[Request, Response any](ctx context.Context, call index.Call[Request, Response], answer func(Request) Response, request Request) (
+	response Response, err error,
+) {
 	if response, err = call(ctx, request); err == nil || ctx.Err() != nil {
-		return response, false, err
+		return response, err
 	}
-	return answer(request), d.IsPartial(), nil
+	return answer(request), nil
 }
 
 // sentObservation adds the fields that the encoding of a Status leaves out.
@@ -80,7 +80,7 @@ func (d *Directory) answerObserve(camera media.CameraID) sentObservation {
 
 // DescribeLocally is DescribeCamera with the result of ObserveLocally.
 func (d *Directory) DescribeLocally(camera *fleet.Camera) client.Camera {
-	observed := d.ObserveLocally(camera.ID)
+	observed := d.observeTable(camera.ID, false)
 	return d.DescribeCamera(camera, &observed)
 }
 
@@ -92,11 +92,13 @@ type searchRequest struct {
 type searchResponse struct {
 	Page client.CameraPage
 	// Revision is one that the registry of the answering node had reached.
-	Revision control.Revision
+	Revision  control.Revision
+	IsPartial bool
 }
 
 func (d *Directory) answerSearch(request searchRequest) (response searchResponse) {
 	response.Revision, _ = d.changes.getRevisions()
+	response.IsPartial = d.IsPartial()
 	d.readRows(true, func(rows *rowSet) {
 		response.Page = rows.searchRows(request.Search, rows.buildGroupFilter(request.Groups))
 	})
@@ -107,19 +109,18 @@ func (d *Directory) answerSearch(request searchRequest) (response searchResponse
 type FleetSummary struct {
 	Totals          Totals
 	LargestBacklogs []client.Camera
-	// IsPartial means that no index node answered.
+	// IsPartial is that of the Directory which answered.
 	IsPartial bool
 }
 
 // SummarizeFleet returns the totals of the cameras of groups.
 func (d *Directory) SummarizeFleet(ctx context.Context, groups []string) (FleetSummary, error) {
-	response, isPartial, err := callOrAnswer(ctx, d, d.calls.summarize, d.answerSummarize, groups)
-	response.IsPartial = isPartial
-	return response, err
+	return callOrAnswer(ctx, d.calls.summarize, d.answerSummarize, groups)
 }
 
 func (d *Directory) answerSummarize(groups []string) (response FleetSummary) {
 	var largest []*row
+	response.IsPartial = d.IsPartial()
 	d.readRows(true, func(rows *rowSet) {
 		filter := rows.buildGroupFilter(groups)
 		response.Totals, largest = rows.sumTotals(filter), rows.listLargestBacklogs(filter, largestBacklogCount)

@@ -11,6 +11,8 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/upload"
@@ -119,8 +121,13 @@ func (d *Directory) maintainRows() {
 
 func (d *Directory) buildConditions(isIndexNode, hasQuorum bool) *conditions {
 	next, peers := &conditions{hasQuorum: hasQuorum}, d.config.Mesh.Peers()
-	for _, node := range d.config.Nodes.List() {
-		if !d.table.isHeard(node.ID) && (!isIndexNode || d.config.Mesh.IsReachable(node.ID) || mesh.IsReachedByPeer(peers, node.ID)) {
+	nodes, self := d.config.Nodes.List(), d.config.Mesh.Self().Node
+	next.isCutOff = !hasQuorum && len(nodes) > index.NodeCount &&
+		!slices.ContainsFunc(d.config.Index.ListIndexNodes(), func(node mesh.NodeID) bool { return node != self && d.config.Mesh.IsReachable(node) })
+	// A node that has just started has not reached the others yet.
+	mayAllRun := !isIndexNode || next.isCutOff || time.Since(d.createdAt) < shard.ConnectedTimeout
+	for _, node := range nodes {
+		if !d.table.isHeard(node.ID) && (mayAllRun || d.config.Mesh.IsReachable(node.ID) || mesh.IsReachedByPeer(peers, node.ID)) {
 			next.unheardNodes = append(next.unheardNodes, node.ID)
 		}
 	}
@@ -239,7 +246,7 @@ func (d *Directory) summarizeCamera(camera media.CameraID, owned *record.Record)
 	status, agent := &observed.Status, &observed.Status.Agent
 	result := Summary{
 		state: uint8(findStateIndex(state)), BacklogBytes: getBacklogBytes(status), IsSpoolFull: agent.SpoolFull,
-		isDeferring: isDeferring(status), overBudget: status.Connected && len(listModemsOverBudget(status)) > 0,
+		isDeferring: isDeferring(status), overBudget: status.Connected && isOverBudget(status),
 		IsConnected: status.Connected, LastContact: status.LastContact,
 		spoolMinutes: math.Inf(1), Position: status.Position, PositionTime: status.PositionTime,
 	}

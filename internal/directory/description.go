@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -33,11 +34,15 @@ type Observation struct {
 	Exists bool
 	// IsUnknown means that the camera may be connected although Status says otherwise, because its owner's statuses are missing.
 	IsUnknown bool
+	// IsPartial is that of the Directory which answered.
+	IsPartial bool
 }
 
 // conditions are the inputs of a camera's state that all cameras share.
 type conditions struct {
 	hasQuorum bool
+	// isCutOff is set on an index node with no quorum that reaches no other one, if further nodes may be running without it.
+	isCutOff bool
 	// unheardNodes may be running, and the table has no recent heartbeat of them. It is sorted.
 	unheardNodes []mesh.NodeID
 	// runningMembers is set only without a quorum.
@@ -108,6 +113,10 @@ func isCapturing(status *Status) bool {
 
 func getBacklogBytes(status *Status) int64 {
 	return max(int64(status.Agent.BacklogBytes), status.OrphanedBytes)
+}
+
+func isOverBudget(status *Status) bool {
+	return status.Agent.Upload != nil && slices.ContainsFunc(status.Agent.Upload.Budgets, wire.ModemBudget.IsExhausted)
 }
 
 func listModemsOverBudget(status *Status) (names []string) {

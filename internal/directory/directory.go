@@ -14,6 +14,7 @@ package directory
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,7 @@ type Config struct {
 // has gone, also across restarts, so that an offline camera still shows its last contact and its backlog.
 type Directory struct {
 	config       Config
+	createdAt    time.Time
 	parts        *index.Table[partKey, *part]
 	calls        calls
 	subscription subscription
@@ -98,7 +100,7 @@ type Directory struct {
 
 // New returns a Directory with the statuses that were saved in config.StateDirectory.
 func New(config Config) *Directory {
-	d := &Directory{config: config}
+	d := &Directory{config: config, createdAt: time.Now()}
 	d.publisher = publisher{process: config.Mesh.Self().Process, published: map[media.CameraID]*publishedStatus{}}
 	d.table = newTable(d.noteStatusChange)
 	d.conditions.Store(&conditions{hasQuorum: true})
@@ -147,7 +149,7 @@ func (d *Directory) runTick() {
 	changed, released := d.publisher.collectChanges(d.config.ListOwnStatuses())
 	if self := d.config.Mesh.Self(); isHeartbeatDue {
 		changed = append(changed, partEntry{Key: newPartKey(self.Node, partHeartbeat), Value: &part{
-			Time: d.getClusterTime(), Process: self.Process, Sequence: d.publisher.sequence, Report: d.config.BuildReport(),
+			Time: d.getClusterTime(), Process: self.Process, Sequence: d.publisher.sequence, partBody: partBody{Report: d.config.BuildReport()},
 		}})
 	}
 	d.parts.PutEntries(changed...)
@@ -157,12 +159,23 @@ func (d *Directory) runTick() {
 }
 
 func (d *Directory) storeParts(entries []partEntry) {
+	now := d.getClusterTime()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	hasNewHeartbeat := false
 	for _, stored := range entries {
 		if d.table.setPart(stored.Key, stored.Value); stored.Key.getKind() < partHeartbeat {
 			d.isUnsaved.Store(true)
+		} else if !d.table.isHeard(stored.Key.getNode()) {
+			hasNewHeartbeat = true
 		}
+	}
+	// An answer that follows a merge must not wait for the next tick.
+	if hasNewHeartbeat {
+		d.table.updateHeardProcesses(now)
+		next := *d.conditions.Load()
+		next.unheardNodes = slices.DeleteFunc(slices.Clone(next.unheardNodes), d.table.isHeard)
+		d.setConditions(&next)
 	}
 	d.applyStatusChanges()
 }
@@ -182,30 +195,54 @@ func (d *Directory) getClusterTime() media.Timestamp {
 	return now
 }
 
-// IsPartial reports whether this node's own table lacks the other nodes' statuses.
-func (d *Directory) IsPartial() bool { return !d.config.Index.IsIndexNode() }
+// IsPartial reports whether this node's own table lacks the statuses of nodes that may be running.
+func (d *Directory) IsPartial() bool {
+	return !d.config.Index.IsIndexNode() || d.conditions.Load().isCutOff
+}
 
-// ObserveLocally returns what this node's own table has of camera, which is complete unless IsPartial.
+// WaitUntilMerged precedes a read of this node's own table. It fails on an index node that still lacks what other nodes have.
+func (d *Directory) WaitUntilMerged(ctx context.Context) error {
+	if !d.config.Index.IsIndexNode() {
+		return nil
+	}
+	return d.parts.WaitUntilMerged(ctx)
+}
+
+// ObserveLocally returns what this node's own table has of camera.
 func (d *Directory) ObserveLocally(camera media.CameraID) Observation {
+	return d.observeTable(camera, true)
+}
+
+// observeTable decodes the modems if needsModems is set, or if one is past its budget.
+func (d *Directory) observeTable(camera media.CameraID, needsModems bool) Observation {
 	owned, _ := d.config.LookupRecord(camera)
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return d.observeLocked(camera, owned)
+	observed := d.observeLocked(camera, owned)
+	if known := d.table.entries[camera]; known != nil && (needsModems || isOverBudget(&observed.Status)) {
+		observed.Status.Agent.Modems = known.parts.decodeModems()
+	}
+	observed.IsPartial = d.IsPartial()
+	return observed
 }
 
 // Observe returns what an index node has of camera, or else what this node has. Only on an index node is it cheap enough for a loop.
 func (d *Directory) Observe(ctx context.Context, camera media.CameraID) Observation {
-	if d.IsPartial() {
+	return d.observeIndex(ctx, camera, true)
+}
+
+func (d *Directory) observeIndex(ctx context.Context, camera media.CameraID, needsModems bool) Observation {
+	if !d.config.Index.IsIndexNode() || !d.parts.IsMerged() {
 		if observed, err := d.calls.observe(ctx, camera); err == nil {
 			return observed.join()
 		}
 	}
-	return d.ObserveLocally(camera)
+	return d.observeTable(camera, needsModems)
 }
 
-// Status returns the status of Observe, if the camera has ever connected.
+// Status returns the status of Observe, perhaps without its modems, if the camera has ever connected.
 func (d *Directory) Status(ctx context.Context, camera media.CameraID) (Status, bool) {
-	observed := d.Observe(ctx, camera)
+	observed := d.observeIndex(ctx, camera, false)
 	return observed.Status, observed.Exists
 }
 

@@ -55,6 +55,29 @@ func TestCameraIsUnknownWhileItsOwnerRunsAndSendsNoStatuses(t *testing.T) {
 	assert.Equal(t, 1, summary.Totals.CountByState[findStateIndex(client.CameraOffline)])
 }
 
+func TestRestartedIndexNodeNeverCallsAStreamingCameraOffline(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 4)
+	f.addCameras("patrol", "214")
+	f.connectCamera(f.nodes[3], 1, depot)
+	f.waitForState(f.nodes[1], client.CameraLive)
+	restarted := f.restartNode(0, t.TempDir())
+	require.Eventually(t, func() bool { return restarted.WaitUntilMerged(t.Context()) == nil }, testTimeout, pollInterval)
+	assert.Equal(t, client.CameraLive, restarted.DescribeLocally(f.fleet.GetCamera(1)).State)
+}
+
+func TestIndexNodeThatIsCutOffMarksItsAnswers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 4)
+	f.addCameras("patrol", "214")
+	f.connectCamera(f.nodes[3], 1, depot)
+	f.waitForState(f.nodes[0], client.CameraLive)
+	f.store.SetQuorum(false)
+	cutLinks(f.nodes[0], f.nodes[1:]...)
+	f.waitForState(f.nodes[0], client.CameraUnknown)
+	assert.True(t, f.nodes[0].Observe(t.Context(), 1).IsPartial)
+}
+
 func TestNewIndexNodeLearnsWhatFormerOwnersReported(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 5)
@@ -79,7 +102,9 @@ func TestSavedStatusesOfANodeThatIsNoIndexNodeOpen(t *testing.T) {
 	f, stateDirectory := startFixture(t, 4), t.TempDir()
 	saved := Status{
 		Camera: 9, Connected: true, LastContact: 30, LastVideo: 25, Position: depot, PositionTime: 20, Run: 3, Spool: 7, Provisional: true,
-		AgentReportedAt: 28, Agent: wire.AgentStatus{BacklogBytes: 500, Details: &wire.AgentDetails{Run: 3, Version: "0.2.0"}},
+		AgentReportedAt: 28, Agent: wire.AgentStatus{
+			BacklogBytes: 500, Modems: []wire.ModemStatus{{Name: "wwan0", State: "up"}}, Details: &wire.AgentDetails{Run: 3, Version: "0.2.0"},
+		},
 	}
 	data, err := cbor.Marshal(map[media.CameraID]Status{9: saved})
 	require.NoError(t, err)
@@ -89,10 +114,12 @@ func TestSavedStatusesOfANodeThatIsNoIndexNodeOpen(t *testing.T) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) { assert.Equal(c, saved, f.nodes[0].ObserveLocally(9).Status) }, testTimeout, pollInterval)
 }
 
-func TestSavedStatusesHoldNoExpiredPosition(t *testing.T) {
+func TestSavedStatusesHoldNoExpiredPositionAndNoDeletedCamera(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 2)
 	node := f.nodes[0]
+	f.addCameras("patrol", "expired", "current")
+	node.putStatus(Status{Camera: 3, LastContact: 5e6})
 	node.putStatus(Status{Camera: 1, LastContact: 5e6, Position: depot, PositionTime: 10, AgentReportedAt: 11, Agent: wire.AgentStatus{Fix: &wire.Fix{Time: 10}}})
 	node.putStatus(Status{Camera: 2, LastContact: 5e6, Position: depot, PositionTime: 30})
 	node.runTick()
@@ -103,6 +130,7 @@ func TestSavedStatusesHoldNoExpiredPosition(t *testing.T) {
 	f.meshes.Restart(1)
 	for _, holder := range []*testNode{node, f.buildNode(1, node.stateDirectory)} {
 		assert.Equal(t, Status{Camera: 1, LastContact: 5e6, AgentReportedAt: 11}, holder.ObserveLocally(1).Status)
+		assert.False(t, holder.ObserveLocally(3).Exists)
 		assert.Equal(t, Status{Camera: 2, LastContact: 5e6, Position: depot, PositionTime: 30}, holder.ObserveLocally(2).Status)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// statusFileName carries the version of the Status encoding.
 	statusFileName = "camera-statuses-v1.cbor"
 	saveInterval   = 15 * time.Second
+	// unregisteredLifetime is how long after its last contact a camera that the registry lacks keeps its status. The registry may lag.
+	unregisteredLifetime = time.Minute
 )
 
 var fileDecoding, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
@@ -49,7 +51,7 @@ func (d *Directory) loadStatuses() error {
 	return err
 }
 
-// saveStatuses deletes the positions that have expired, and writes the statuses if any has changed.
+// saveStatuses deletes the expired positions and the statuses of deleted cameras, and writes the statuses if any has changed.
 func (d *Directory) saveStatuses() error {
 	isChanged := d.isUnsaved.Swap(false)
 	d.mutex.RLock()
@@ -60,11 +62,16 @@ func (d *Directory) saveStatuses() error {
 	d.mutex.RUnlock()
 
 	hasExpired := d.config.BuildExpiryCheck()
+	deletedBefore := d.getClusterTime().Add(-unregisteredLifetime)
 	for camera, known := range entries {
-		if fix := known.parts[partPosition]; fix != nil && hasExpired(camera, fix.Time) {
+		if contact := known.parts[partContact]; contact != nil && contact.Time < deletedBefore && d.config.Fleet.GetCamera(camera) == nil {
+			delete(entries, camera)
+			d.deleteParts(appendPartKeys(nil, camera)...)
+			isChanged = true
+		} else if fix := known.parts[partPosition]; fix != nil && hasExpired(camera, fix.Time) {
 			known.parts[partPosition], isChanged = nil, true
 			entries[camera] = known
-			d.deletePart(newPartKey(camera, partPosition))
+			d.deleteParts(newPartKey(camera, partPosition))
 		}
 	}
 	if !isChanged {
@@ -73,7 +80,7 @@ func (d *Directory) saveStatuses() error {
 	statuses := make(map[media.CameraID]*Status, len(entries))
 	for camera, known := range entries {
 		statuses[camera] = new(known.parts.joinStatus(camera))
-		statuses[camera].LastVideo = known.lastVideo
+		statuses[camera].LastVideo, statuses[camera].Agent.Modems = known.lastVideo, known.parts.decodeModems()
 	}
 	data, err := cbor.Marshal(statuses)
 	if err == nil {
@@ -85,7 +92,7 @@ func (d *Directory) saveStatuses() error {
 	return err
 }
 
-func (d *Directory) deletePart(key partKey) {
-	d.parts.DeleteKeys(key)
-	d.dropParts([]partKey{key})
+func (d *Directory) deleteParts(keys ...partKey) {
+	d.parts.DeleteKeys(keys...)
+	d.dropParts(keys)
 }

@@ -49,6 +49,7 @@ type areaRequest struct {
 type followResponse struct {
 	Identity     uint64
 	Version      version
+	IsPartial    bool
 	Descriptions map[media.CameraID]description `cbor:",omitempty"`
 	// Areas is indexed like the request's.
 	Areas []areaResponse
@@ -89,11 +90,12 @@ type areaResponse struct {
 var digestSeed = maphash.MakeSeed()
 
 func (d *Directory) answerFollow(request followRequest) (response followResponse) {
-	if len(request.Cameras)+len(request.NewCameras)+len(request.Areas) == 0 && d.IsPartial() {
+	if len(request.Cameras)+len(request.NewCameras)+len(request.Areas) == 0 && !d.config.Index.IsIndexNode() {
 		// A node without consoles is spared a row for each camera of the fleet.
-		return followResponse{Overview: &Overview{SpoolMinutes: math.Inf(1)}}
+		return followResponse{IsPartial: true, Overview: &Overview{SpoolMinutes: math.Inf(1)}}
 	}
 	var described []*fleet.Camera
+	response.IsPartial = d.IsPartial()
 	d.readRows(false, func(rows *rowSet) {
 		isContinued := request.Identity == rows.identity
 		response.Identity, response.Version = rows.identity, rows.version

@@ -69,14 +69,14 @@ func (d *Directory) startSearches(ctx context.Context, workers *sync.WaitGroup) 
 }
 
 func (d *Directory) runSearch(ctx context.Context, search *followedSearch, areOthersQueued bool) {
-	response, isPartial, err := callOrAnswer(ctx, d, d.calls.search, d.answerSearch, search.request)
+	response, err := callOrAnswer(ctx, d.calls.search, d.answerSearch, search.request)
 	if err != nil {
 		return
 	}
 	s := &d.subscription
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	search.isRunning, search.isPartial, search.revision = false, isPartial, response.Revision
+	search.isRunning, search.isPartial, search.revision = false, response.IsPartial, response.Revision
 	previous, next := search.page, &response.Page
 	if previous == nil || previous.MatchCount != next.MatchCount || previous.TotalCount != next.TotalCount || !slices.Equal(previous.IDs, next.IDs) {
 		search.page = next

@@ -3,6 +3,8 @@ package directory
 import (
 	"cmp"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/index"
@@ -41,22 +43,22 @@ func (k partKey) getNode() mesh.NodeID      { return mesh.NodeID(k >> 8) }
 // part is an immutable value of the replicated table. Its key's kind decides which fields it has.
 type part struct {
 	// Time is Status.LastContact, PositionTime or AgentReportedAt, or the cluster time of a heartbeat.
-	Time media.Timestamp `cbor:"1,keyasint"`
-	// Process made the part, as its publication number Sequence. Both are zero for a part from the file.
-	Process  mesh.ProcessID `cbor:"2,keyasint,omitempty"`
-	Sequence uint64         `cbor:"3,keyasint,omitempty"`
+	Time media.Timestamp
+	// Process made the part, as its publication number Sequence, for a session of Epoch. All are zero for a part from the file.
+	Process  mesh.ProcessID
+	Sequence uint32
+	Epoch    media.Epoch
 
-	Connected   bool            `cbor:"4,keyasint,omitempty"`
-	Provisional bool            `cbor:"5,keyasint,omitempty"`
-	LastVideo   media.Timestamp `cbor:"6,keyasint,omitempty"`
-	Spool       media.SpoolID   `cbor:"7,keyasint,omitempty"`
-	// Run is that of the session in a partContact, and that of the report in a partAgent.
-	Run media.RunID `cbor:"8,keyasint,omitempty"`
+	Connected, Provisional bool
+	LastVideo              media.Timestamp
+	Spool                  media.SpoolID
+	// Run is that of the session in a partContact, and that of the report in a partAgent or partDetails.
+	Run media.RunID
 
-	Position []byte             `cbor:"9,keyasint,omitempty"`
-	Agent    *wire.AgentStatus  `cbor:"10,keyasint,omitempty"`
-	Details  *wire.AgentDetails `cbor:"11,keyasint,omitempty"`
-	Report   *Report            `cbor:"12,keyasint,omitempty"`
+	Position []byte
+	// Modems is Agent.Modems in CBOR. It is half of a report, and is decoded only for a request that needs it.
+	Modems []byte
+	partBody
 }
 
 type partEntry = index.Entry[partKey, *part]
@@ -71,11 +73,15 @@ type Report struct {
 	IsOutdated bool `cbor:"4,keyasint,omitempty"`
 }
 
-// supersedes orders the parts of one process by publication, and others by time. A time that a backward step of cluster time
+// supersedes orders the parts of one process by publication, and others by epoch and then by time: a former owner that
+// resumes after a pause takes the packets in its socket for new ones. A time that a backward step of cluster time
 // has left in the future is the oldest, because it would hide every later report.
 func (p *part) supersedes(stored *part, getClusterTime func() media.Timestamp) bool {
 	if p.Process == stored.Process && p.Sequence != stored.Sequence {
 		return p.Sequence > stored.Sequence
+	}
+	if p.Epoch != 0 && stored.Epoch != 0 && p.Epoch != stored.Epoch {
+		return p.Epoch > stored.Epoch
 	}
 	now := getClusterTime()
 	if isInFuture := p.isInFuture(now); isInFuture != stored.isInFuture(now) {
@@ -89,7 +95,7 @@ func (p *part) isInFuture(now media.Timestamp) bool { return p.Time.Sub(now) > s
 // cameraParts holds one camera's parts by kind.
 type cameraParts [partHeartbeat]*part
 
-// joinStatus is the inverse of appendChangedParts.
+// joinStatus is the inverse of appendChangedParts, except for the modems.
 func (p *cameraParts) joinStatus(camera media.CameraID) Status {
 	status := Status{Camera: camera}
 	if contact := p[partContact]; contact != nil {
@@ -106,6 +112,14 @@ func (p *cameraParts) joinStatus(camera media.CameraID) Status {
 		status.Agent.Details = p.getDetails()
 	}
 	return status
+}
+
+// decodeModems returns the modems of the latest report.
+func (p *cameraParts) decodeModems() (modems []wire.ModemStatus) {
+	if report := p[partAgent]; report == nil || len(report.Modems) == 0 || cbor.Unmarshal(report.Modems, &modems) != nil {
+		return nil
+	}
+	return modems
 }
 
 // getDetails returns the details of the run that made the latest report, or nil.

@@ -3,6 +3,8 @@ package directory
 import (
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
@@ -13,7 +15,7 @@ const contactResolution = 900 * time.Millisecond
 // publisher turns the statuses of this process's shards into the parts that have changed. It does no I/O.
 type publisher struct {
 	process  mesh.ProcessID
-	sequence uint64
+	sequence uint32
 	// published has the values of the last published parts of each camera that the shards list.
 	published map[media.CameraID]*publishedStatus
 }
@@ -21,7 +23,7 @@ type publisher struct {
 type publishedStatus struct {
 	Status
 	// sequence is that of the last collectChanges that listed the camera.
-	sequence uint64
+	sequence uint32
 }
 
 // collectChanges takes all statuses of the shards. A camera that they no longer list is disconnected, and its keys are released.
@@ -58,7 +60,9 @@ func appendPartKeys(keys []partKey, camera media.CameraID) []partKey {
 // appendChangedParts appends the parts in which status differs from published, and copies those to published.
 func (p *publisher) appendChangedParts(entries []partEntry, status, published *Status) []partEntry {
 	appendPart := func(kind partKind, value part) {
-		value.Process, value.Sequence = p.process, p.sequence
+		if value.Process, value.Sequence = p.process, p.sequence; kind != partPosition { // A position has its capture time.
+			value.Epoch = status.Epoch
+		}
 		entries = append(entries, partEntry{Key: newPartKey(status.Camera, kind), Value: &value})
 	}
 	if hasContactChanged(status, published) {
@@ -66,7 +70,7 @@ func (p *publisher) appendChangedParts(entries []partEntry, status, published *S
 			Time: status.LastContact, Connected: status.Connected, LastVideo: status.LastVideo,
 			Run: status.Run, Spool: status.Spool, Provisional: status.Provisional,
 		})
-		published.Camera, published.Connected = status.Camera, status.Connected
+		published.Camera, published.Connected, published.Epoch = status.Camera, status.Connected, status.Epoch
 		published.LastContact, published.LastVideo = status.LastContact, status.LastVideo
 		published.Run, published.Spool, published.Provisional = status.Run, status.Spool, status.Provisional
 	}
@@ -78,18 +82,19 @@ func (p *publisher) appendChangedParts(entries []partEntry, status, published *S
 		agent, run := status.Agent, status.Run
 		if details := agent.Details; details != nil {
 			if run = details.Run; details != published.Agent.Details {
-				appendPart(partDetails, part{Time: status.AgentReportedAt, Run: run, Details: details})
+				appendPart(partDetails, part{Time: status.AgentReportedAt, Run: run, partBody: partBody{Details: details}})
 			}
 		}
 		published.AgentReportedAt, published.Agent.Details = status.AgentReportedAt, agent.Details
-		agent.Fix, agent.Details = nil, nil
-		appendPart(partAgent, part{Time: status.AgentReportedAt, Run: run, Agent: &agent})
+		modems, _ := cbor.Marshal(agent.Modems) // It has only strings and numbers.
+		agent.Fix, agent.Details, agent.Modems = nil, nil, nil
+		appendPart(partAgent, part{Time: status.AgentReportedAt, Run: run, Modems: modems, partBody: partBody{Agent: &agent}})
 	}
 	return entries
 }
 
 func hasContactChanged(status, published *Status) bool {
-	return status.Connected != published.Connected || status.Provisional != published.Provisional ||
+	return status.Connected != published.Connected || status.Provisional != published.Provisional || status.Epoch != published.Epoch ||
 		status.Run != published.Run || status.Spool != published.Spool || hasRecentVideo(status) != hasRecentVideo(published) ||
 		status.LastContact.Sub(published.LastContact).Abs() >= contactResolution
 }

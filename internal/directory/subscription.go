@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -89,11 +90,11 @@ func (d *Directory) runSubscription(ctx context.Context) {
 		request, areas := s.buildRequest(time.Now())
 		d.startSearches(ctx, &searches)
 		if request.NeedsOverview || len(request.NewCameras)+len(areas) > 0 {
-			response, isPartial, err := callOrAnswer(ctx, d, d.calls.follow, d.answerFollow, request)
+			response, err := callOrAnswer(ctx, d.calls.follow, d.answerFollow, request)
 			if err != nil {
 				return
 			}
-			if err := s.applyResponse(&request, areas, &response, isPartial); err != nil {
+			if err := s.applyResponse(&request, areas, &response, d.getClusterTime()); err != nil {
 				d.config.Logger.Error("ignored a part of an index node's response", "error", err)
 			}
 		}
@@ -154,11 +155,11 @@ func (s *subscription) buildRequest(now time.Time) (request followRequest, areas
 	return request, areas
 }
 
-func (s *subscription) applyResponse(request *followRequest, areas []*followedArea, response *followResponse, isPartial bool) (err error) {
+func (s *subscription) applyResponse(request *followRequest, areas []*followedArea, response *followResponse, now media.Timestamp) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.appliedRound = s.round; isPartial != s.isPartial {
-		s.setPartial(isPartial)
+	if s.appliedRound = s.round; response.IsPartial != s.isPartial {
+		s.setPartial(response.IsPartial)
 	}
 	if response.Identity != s.identity {
 		s.identity, s.cameraCursor = response.Identity, 0
@@ -180,16 +181,26 @@ func (s *subscription) applyResponse(request *followRequest, areas []*followedAr
 		if err = parseErr; err != nil {
 			break
 		}
-		if s.units[unit.Camera] == nil {
-			s.units[unit.Camera] = &followedUnit{}
-		}
-		s.units[unit.Camera].Unit, s.units[unit.Camera].changedAt = unit, s.round
+		s.storeUnit(unit, now)
 	}
 	for position, area := range areas[:min(len(areas), len(response.Areas))] {
 		s.applyArea(area, &response.Areas[position], request.Identity == response.Identity)
 	}
 	s.dropUnusedUnits()
 	return err
+}
+
+// storeUnit keeps the later position, since the node that answers now may know less than the one before it.
+func (s *subscription) storeUnit(unit client.Unit, now media.Timestamp) {
+	known := s.units[unit.Camera]
+	if known == nil {
+		known = &followedUnit{}
+		s.units[unit.Camera] = known
+	}
+	if known.Time > unit.Time && known.Time.Sub(now) <= shard.ConnectedTimeout {
+		unit.Position, unit.Time = known.Position, known.Time
+	}
+	known.Unit, known.changedAt = unit, s.round
 }
 
 // storeOverview keeps the other subclusters' last reports while this node has none.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
@@ -87,6 +88,40 @@ func TestNewOwnerInheritsWhatItHasNotSeen(t *testing.T) {
 	assert.Nil(t, table.readStatus(1).Agent.Details, "after a restart of the agent")
 }
 
+func TestFormerOwnerThatResumesDoesNotHideTheNewOne(t *testing.T) {
+	table, former, owner := newTestTable(), newPublisher(1), newPublisher(2)
+	table.publishStatuses(former, Status{Camera: 1, Epoch: 4, Connected: true, LastContact: table.now - 9e6})
+	expected := Status{Camera: 1, Connected: true, LastContact: table.now, AgentReportedAt: table.now, Agent: wire.AgentStatus{BacklogBytes: 5}}
+	current := expected
+	current.Epoch = 5
+	table.publishStatuses(owner, current)
+	table.publishStatuses(former, Status{Camera: 1, Epoch: 4, LastContact: table.now + 9, AgentReportedAt: table.now + 9})
+	assert.Equal(t, expected, table.readStatus(1))
+}
+
+func FuzzPartEncoding(f *testing.F) {
+	changed, _ := newPublisher(7).collectChanges([]Status{{
+		Camera: 1, Epoch: 3, Connected: true, Provisional: true, LastContact: 9e6, LastVideo: 8, Spool: 5, Run: 6, Position: depot, PositionTime: 7,
+		AgentReportedAt: 4, Agent: wire.AgentStatus{BacklogBytes: 5, Modems: []wire.ModemStatus{{Name: "wwan0"}}, Details: &wire.AgentDetails{Run: 6}},
+	}})
+	for _, entry := range changed {
+		data, err := entry.Value.MarshalBinary()
+		require.NoError(f, err)
+		var decoded part
+		require.NoError(f, decoded.UnmarshalBinary(data))
+		require.Equal(f, *entry.Value, decoded)
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var decoded part
+		if decoded.UnmarshalBinary(data) == nil {
+			_, err := decoded.MarshalBinary()
+			require.NoError(t, err)
+			(&cameraParts{&decoded, &decoded, &decoded, &decoded}).joinStatus(1)
+		}
+	})
+}
+
 func TestBackwardStepOfClusterTimeHidesNoReport(t *testing.T) {
 	for name, next := range map[string]mesh.ProcessID{"same owner": 1, "another owner": 2} {
 		table, owner := newTestTable(), newPublisher(1)
@@ -140,11 +175,11 @@ func TestOrphanedBacklogIsListedUntilItsOwnSpoolReports(t *testing.T) {
 func TestReportOfASubclusterIsTheBestOfItsNodesThatAreHeard(t *testing.T) {
 	table := newTestTable()
 	for position, heartbeat := range []part{
-		{Time: table.now.Add(-time.Minute), Report: &Report{Subcluster: 0, Rank: 9}},
-		{Time: table.now, Report: &Report{Subcluster: 0, Rank: 1}},
-		{Time: table.now, Report: &Report{Subcluster: 0, Rank: 2}},
-		{Time: table.now.Add(-time.Hour), Report: &Report{Subcluster: 1, Rank: 4}},
-		{Time: table.now.Add(-time.Minute), Report: &Report{Subcluster: 1, Rank: 3}},
+		{Time: table.now.Add(-time.Minute), partBody: partBody{Report: &Report{Subcluster: 0, Rank: 9}}},
+		{Time: table.now, partBody: partBody{Report: &Report{Subcluster: 0, Rank: 1}}},
+		{Time: table.now, partBody: partBody{Report: &Report{Subcluster: 0, Rank: 2}}},
+		{Time: table.now.Add(-time.Hour), partBody: partBody{Report: &Report{Subcluster: 1, Rank: 4}}},
+		{Time: table.now.Add(-time.Minute), partBody: partBody{Report: &Report{Subcluster: 1, Rank: 3}}},
 	} {
 		heartbeat.Process = mesh.ProcessID(position + 1)
 		table.setPart(newPartKey(mesh.NodeID(position+1), partHeartbeat), &heartbeat)

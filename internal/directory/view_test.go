@@ -131,6 +131,8 @@ func TestConsoleFollowsThroughTheLossOfIndexNodes(t *testing.T) {
 	f := startFixture(t, 5)
 	owner, node := f.nodes[3], f.nodes[4]
 	f.addCameras("patrol", "remote", "local", "late")
+	// The console's node keeps the position from when it was the owner.
+	node.putStatus(Status{Camera: 1, LastContact: 5e6, Position: depot, PositionTime: 5e6})
 	f.connectCamera(owner, 1, depot)
 	f.connectCamera(node, 2, depot)
 	console := openConsole(t, node, client.CameraView{Cameras: []media.CameraID{1}, Area: &depotArea}, allGroups)
@@ -149,6 +151,7 @@ func TestConsoleFollowsThroughTheLossOfIndexNodes(t *testing.T) {
 		return console.isPartial && console.units[3].State == client.CameraLive && console.cameras[1].State == client.CameraUnknown
 	})
 	assert.Equal(t, client.CameraUnknown, console.units[1].State)
+	assert.InDelta(t, 2, console.units[1].Position.Speed, 0)
 	assert.Equal(t, client.CameraLive, console.units[2].State)
 	summary, err := node.SummarizeFleet(t.Context(), allGroups.Groups)
 	require.NoError(t, err)

@@ -63,6 +63,7 @@ export class CameraDirectory extends Observable {
   #layout;
   #sentText = "";
   #requestTimer = 0;
+  #isCutOff = false;
   #openedAt = -Infinity;
   #receivedAt = performance.now();
   #socketOptions = { path: "/camera-view", protocol: "fieldcam.view.v1", silenceTimeoutMs: MIN_SILENCE_TIMEOUT_MS };
@@ -77,6 +78,7 @@ export class CameraDirectory extends Observable {
     // The ages of positions advance without any update.
     setInterval(() => {
       if (performance.now() - this.#receivedAt > OUTAGE_TIMEOUT_MS) this.status = "outdated";
+      if (this.#isCutOff) this.#socket.probeOtherNode("/alarms");
       this.notifyObservers();
     }, REFRESH_INTERVAL_MS);
   }
@@ -145,7 +147,7 @@ export class CameraDirectory extends Observable {
   /** @param {any} update */
   #handleUpdate(update) {
     const { partial: isPartial, no_quorum: lacksQuorum, ...changes } = update;
-    if (lacksQuorum) this.#socket.searchQuorum();
+    this.#isCutOff = Boolean(lacksQuorum || isPartial);
     this.#received.applyUpdate(changes);
     if (changes.complete) this.content = this.#received;
     if (this.content !== this.#received) return;

@@ -56,11 +56,27 @@ export class LiveSocket {
   }
 
   /** Moves to a node with a quorum, if one answers. */
-  async searchQuorum() {
+  searchQuorum() {
+    return this.#searchNode(this.#orderAddresses(), requireQuorum);
+  }
+
+  /**
+   * Asks one random other node, so that an outage does not multiply the requests, and moves there if its answer is not marked.
+   * @param {string} path
+   */
+  probeOtherNode(path) {
+    return this.#searchNode(this.#orderAddresses().slice(0, 1), (address, signal) => requireQuorum(address, signal, path));
+  }
+
+  /**
+   * @param {string[]} addresses
+   * @param {(address: string, signal: AbortSignal) => Promise<void>} probe
+   */
+  async #searchNode(addresses, probe) {
     if (this.#isSearchingQuorum) return;
     this.#isSearchingQuorum = true;
     const socket = this.#socket;
-    const found = await raceAddresses(this.#orderAddresses(), requireQuorum, CONNECT_OPTIONS).catch(() => undefined);
+    const found = await raceAddresses(addresses, probe, CONNECT_OPTIONS).catch(() => undefined);
     this.#isSearchingQuorum = false;
     if (!found || found.address === this.#address || socket !== this.#socket) return;
     this.#quorumAddress = found.address;
@@ -144,8 +160,9 @@ function openSocket(address, { path, protocol }, signal) {
 /**
  * @param {string} address
  * @param {AbortSignal} signal
+ * @param {string} [path] A route that needs the session. By default an anonymous one is asked.
  */
-async function requireQuorum(address, signal) {
-  const response = await fetch(`${address}${API_PREFIX}/sign-in-methods`, { signal });
+async function requireQuorum(address, signal, path) {
+  const response = await fetch(`${address}${API_PREFIX}${path ?? "/sign-in-methods"}`, { signal, headers: path ? { Authorization: `Bearer ${getToken()}` } : {} });
   if (!response.ok || lacksQuorum(response)) throw new Error(`${address} has no quorum`);
 }

@@ -23,7 +23,8 @@ type CameraStatus struct {
 	// Agent is valid if AgentReportedAt is not zero.
 	Agent           wire.AgentStatus `cbor:"9,keyasint"`
 	AgentReportedAt media.Timestamp  `cbor:"10,keyasint,omitempty"`
-	// HasSession and Demand are known only on the owner.
+	// Epoch, HasSession and Demand are known only on the owner. Epoch is that of the latest session.
+	Epoch      media.Epoch  `cbor:"-"`
 	HasSession bool         `cbor:"-"`
 	Demand     media.Demand `cbor:"-"`
 	// OrphanedBytes is this camera's backlog according to the agent of camera OrphanedOn. Only the directory sets them.
@@ -77,7 +78,9 @@ func (s *Shard) AppendStatuses(statuses []CameraStatus, now media.Instant) []Cam
 	clusterTime, _ := s.config.Network.ClusterTime()
 	for _, c := range s.cameras {
 		if c.hasHadSession() {
-			c.status.ClampTimes(clusterTime)
+			if c.status.ClampTimes(clusterTime); c.session != nil {
+				c.status.Epoch = c.session.grant.Epoch
+			}
 			status := c.status
 			status.Connected = c.isConnected
 			status.LastContact = clusterTime.Add(c.lastContactAt.Sub(now))
