@@ -111,15 +111,16 @@ func (p proxiedCluster) newClient(t *testing.T, sourceIP, token string) *client.
 	return api
 }
 
-// sendRequest returns the response to a GET, without its body.
-func (p proxiedCluster) sendRequest(t *testing.T, path string, header http.Header) *http.Response {
+// sendRequest requires that a GET has expectedStatus, and returns its Location header.
+func (p proxiedCluster) sendRequest(t *testing.T, path string, header http.Header, expectedStatus int) string {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, p.baseURL+path, nil)
 	require.NoError(t, err)
 	request.Header = header
 	response, err := (&http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}).RoundTrip(request)
 	require.NoError(t, err)
 	response.Body.Close()
-	return response
+	require.Equal(t, expectedStatus, response.StatusCode)
+	return response.Header.Get("Location")
 }
 
 func TestEverythingWorksBehindAReverseProxyWithItsDefaults(t *testing.T) {
@@ -165,9 +166,9 @@ func (p proxiedCluster) checkAlerts(t *testing.T) {
 }
 
 func (p proxiedCluster) checkSignOn(t *testing.T) {
-	assert.Equal(t, http.StatusOK, p.sendRequest(t, "/", http.Header{}).StatusCode)
-	assert.Equal(t, http.StatusOK, p.sendRequest(t, "/api/v1/sign-in-methods", http.Header{"Origin": {p.baseURL}}).StatusCode)
-	location, err := url.Parse(p.sendRequest(t, "/api/v1/oidc/start", http.Header{"Referer": {p.baseURL + "/"}}).Header.Get("Location"))
+	p.sendRequest(t, "/", http.Header{}, http.StatusOK)
+	p.sendRequest(t, "/api/v1/sign-in-methods", http.Header{"Origin": {p.baseURL}}, http.StatusOK)
+	location, err := url.Parse(p.sendRequest(t, "/api/v1/oidc/start", http.Header{"Referer": {p.baseURL + "/"}}, http.StatusSeeOther))
 	require.NoError(t, err)
 	assert.Equal(t, p.baseURL+"/api/v1/oidc/callback", location.Query().Get("redirect_uri"))
 }
