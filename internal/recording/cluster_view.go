@@ -34,6 +34,8 @@ type clusterView struct {
 	isCaughtUp bool
 	// hasLocatedAll is set while one domain is absent, the catalogs have included its nodes, and all that they list is readable.
 	hasLocatedAll bool
+	// isLostDomainSpread is that of the monitor.
+	isLostDomainSpread bool
 }
 
 // knowsAllFootage reports whether this node's disk is known to lack no frame that only an absent node has too.

@@ -123,7 +123,7 @@ type storedFootage struct {
 
 // listStoredFootage returns what the nodes of this subcluster hold or may hold now, and the cameras that it has archived.
 func (s *Service) listStoredFootage(ctx context.Context) storedFootage {
-	known, nodes := s.latest.Load().catalog, s.listStorageNodes()
+	view, nodes := s.latest.Load(), s.listStorageNodes()
 	responses := s.endpoints.inventory.callNodes(ctx, listNodeIDs(nodes), inventoryCursor{})
 	var inventories []store.Inventory
 	estimates := map[media.CameraID]store.Estimates{}
@@ -138,10 +138,11 @@ func (s *Service) listStoredFootage(ctx context.Context) storedFootage {
 		return !hasAnswered || response.IsIncomplete
 	})
 	if len(silent) > 0 {
-		inventories = append(inventories, known.Readable, known.Missing)
+		inventories = append(inventories, view.catalog.Readable, view.catalog.Missing)
 	}
+	isCovered := len(silent) <= 1 || s.isOneDomain(silent) && view.isLostDomainSpread && view.knowsAllFootage()
 	changes, err := s.fetchArchiveChanges(ctx, s.getArchiveRevision(), archive.Cursor{})
-	stored := storedFootage{mergeInventories(inventories...), estimates, cameraSet{}, len(silent) > 1 || err != nil}
+	stored := storedFootage{mergeInventories(inventories...), estimates, cameraSet{}, !isCovered || err != nil}
 	for _, camera := range changes.Indexed {
 		if stored.archived[camera] = struct{}{}; stored.spans[camera] == nil {
 			stored.spans[camera] = store.SpanSet{}

@@ -37,6 +37,11 @@ func TestLossOfOneDomainHidesNothingWhoseCopiesWereSpread(t *testing.T) {
 			require.Len(t, sightings, 1)
 			require.Empty(t, c.nodes[index].FindPositionGap(t.Context(), 1, stream.Times(0, 100)))
 		}
+		c.waitForStatus(func(Status) bool { return true })
+		deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, false)
+		require.ErrorIs(t, err, ErrUnconfirmed)
+		require.Equal(t, 1, deletion.CameraCount)
+		require.False(t, deletion.IsIncomplete)
 	}
 	c.stopNodes(4, 5)
 	requireCompleteAnswers()
@@ -86,6 +91,8 @@ func TestGapsAreUnavailableIfTheAbsentNodesMayHaveAllCopies(t *testing.T) {
 			require.True(t, gap == PositionsUnavailable || errors.Is(err, ErrUnavailable), "gap %q, error %v", gap, err)
 			c.waitForStatus(func(status Status) bool { return status.RepairComplete })
 			require.False(t, getNodeStatus(c.nodes[0].Status(), 5).Evacuated)
+			deletion, _ := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
+			require.True(t, deletion.IsIncomplete)
 		})
 	}
 }

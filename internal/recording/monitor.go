@@ -184,7 +184,7 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })
 	view.hasLocatedAll = isStable && lacksOneDomain && len(result.unlocated) == 0 &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return !m.hasWitness(node, result) })
-	view.nodes = cloneNodeStates(m.allNodes)
+	view.nodes, view.isLostDomainSpread = cloneNodeStates(m.allNodes), m.isLostDomainSpread
 	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
 		if node.isReleased {
