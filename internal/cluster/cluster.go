@@ -145,6 +145,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 func newMemberConfig(directory *statedir.Directory, node config.Node, logger *slog.Logger) member.Config {
 	return member.Config{
 		Directory: directory.EtcdPath(), Address: node.Cluster.Advertise, SourceIP: getSourceIP(node), Logger: logger,
+		SpansSites:  node.FailureDomain != "",
 		KeyPairFile: directory.KeyPairPath(), AuthorityFile: directory.AuthorityPath(), ServerName: pki.ProtocolServerName,
 	}
 }
