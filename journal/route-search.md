@@ -48,8 +48,12 @@ reachable, over IPv4, seven starts took at most 2.1 s, of which 1 s is the owner
   round now repeats the connections that are pending, and a selection is held for 1.5 times the delay of its reply.
 - **Rounds first backed off by their own count.** After an earlier short stall, the first round of a real block then came
   late: TLS started after up to 2.97 s. Rounds now follow the length of the present silence, and the worst of 54 blocks was 1.92 s.
+- **A network that polices UDP to 64 kbit/s** beside free TCP kept the path, since it worked: 0.8% of the frames were on time. A path that
+  is policed below 200 kbit/s, or loses over half, now tries the next class after 4 s if the other modems cannot carry the video. Where the
+  policer covers everything, it spends 89% of the first minutes on UDP; where it covers only UDP, 90% on TLS. A known shortage suspends the rule.
 - **An idle camera** would have spent more on a dead modem's rounds and lookups than its whole budget. With one round a
-  minute, a modem that passes only lookups costs 0.33 kbit/s.
+  minute, a modem that passes only lookups costs 0.33 kbit/s. That first applied only while another modem had contact,
+  and a camera whose cluster was unreachable paid 20.9 kbit/s.
 
 ## Ports
 

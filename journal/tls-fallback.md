@@ -38,6 +38,9 @@ asks for BBR on its socket. An unprivileged process may choose only among the al
 before they start. CAP_NET_ADMIN would have done the same with far more privilege. Striping one path over several CUBIC connections
 would need no privilege, but each loss would then reorder the path by a round trip. That was not tried.
 
+Behind a tunnel that drops packets over 1,400 bytes without an ICMP error, the first version had no video at all. The agent now
+limits the segment size to an MTU of 1,280, which also binds the node.
+
 The search for UDP first backed off to 8 s, and a modem took up to 8.4 s to return. With three queries every 3 s it takes
 2.4 s at most, for 0.3 kbit/s.
 

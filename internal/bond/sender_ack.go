@@ -100,9 +100,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus
 	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
 	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
 	if isLowered := p.mtu.ObserveDelivery(&packet.Packet); isLowered {
-		// The packet size explains the losses so far.
-		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, estimate.NewQueueLimiter()
-		p.modem.policer = estimate.Policer{NextIndex: p.modem.log.End()}
+		p.forgetLosses() // The packet size explains them.
 	}
 	if status != codec.StatusReordered {
 		p.ObserveInOrder()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/wire"
@@ -94,6 +95,20 @@ func TestVideoPassesOverTLSWhereUDPDoesNot(t *testing.T) {
 			v.startAgent()
 			v.waitForVideo()
 			v.waitForTransport(0, "tls")
+		},
+		"large packets vanish too": func(t *testing.T) {
+			v, modem := c.addWatchedVehicle(t, linkConfig{})
+			modem.setFilter(func(p packet) bool { return p.isIngestUDP() || p.size > 1280 })
+			v.startAgent()
+			v.waitForVideo()
+		},
+		"a policer passes 64 kbit/s of UDP": func(t *testing.T) {
+			v, modem := c.addWatchedVehicle(t, cellularLink)
+			policer := rate.NewLimiter(8000, 8000)
+			modem.setFilter(func(p packet) bool { return p.isIngestUDP() && p.isUplink && !policer.AllowN(time.Now(), p.size) })
+			v.startAgent()
+			v.waitForTransport(0, "tls")
+			v.waitForVideo()
 		},
 		"only a proxy passes": func(t *testing.T) {
 			v := c.addVehicle(t)

@@ -83,7 +83,7 @@ func (c *Core) observePath(now media.Instant, path int) (hasSearch bool) {
 		// A Reset for an unknown key is not authenticated: the address may have been given to another cluster.
 		isUsable = h.hellos == nil && !errors.Is(h.refusal, RefusalError{})
 	}
-	p.routing.search.IsIdle = c.sender.IsIdle() && now < c.onlineUntil
+	p.routing.search.IsIdle = c.sender.IsIdle()
 	p.routing.search.SetSilent(now, !isUsable)
 	return true
 }
@@ -101,6 +101,7 @@ func (c *Core) advanceRouteSearch(now media.Instant, path int, buffer []byte) {
 	if p.ports.CloseExpired(now); search.EndSearch(provenUntil) {
 		c.closeUnusedConnections(path)
 	}
+	search.SetThrottled(now, c.session != nil && c.sender.IsPathThrottled(now, id))
 	if isRoundDue := search.IsRoundDue(now); isRoundDue || r.needsRoutes {
 		search.SetRoutes(r.bind.ListRoutes(c.listNodes(now < c.onlineUntil), isRoundDue && search.IsSilent()))
 		if r.needsRoutes = false; isRoundDue {
@@ -155,6 +156,9 @@ func (c *Core) confirmPort(now media.Instant, path int, port sourcePort) {
 	p := &c.paths[path]
 	if port == p.anchor {
 		return
+	}
+	if port.route != nil && p.anchor.route != nil && port.route.Class != p.anchor.route.Class {
+		c.sender.ForgetPathLosses(wire.PathID(path))
 	}
 	if p.anchor = port; port.route != nil {
 		p.routing.search.ConfirmRoute(now, port.route)

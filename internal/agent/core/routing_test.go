@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/agent/route"
 	"example.com/fieldcam/internal/bond"
@@ -30,7 +31,10 @@ type testBind struct {
 	// usableAt has the open ports, each with the time from which it can send.
 	usableAt map[bond.PortIndex]media.Instant
 	// udpFlowLimit, if not zero, is the number of datagrams that pass from each UDP port. sentCounts counts them.
-	udpFlowLimit                              int
+	udpFlowLimit int
+	// isPoliced, if set, selects the routes that share policer.
+	isPoliced                                 func(*route.Route) bool
+	policer                                   *rate.Limiter
 	sentCounts                                map[bond.PortIndex]int
 	maxOpenCount, connectionCount, queryCount int
 }
@@ -69,6 +73,9 @@ func (b *testBind) Send(port bond.PortIndex, via *route.Route, payload []byte) {
 	}
 	b.sentCounts[port]++
 	isFlowBlocked := b.udpFlowLimit > 0 && !via.Class.IsTLS() && b.sentCounts[port] > b.udpFlowLimit
+	if b.isPoliced != nil && b.isPoliced(via) && !b.policer.AllowN(time.Unix(0, int64(f.now)), len(payload)) {
+		return
+	}
 	if b.passes(via) && !f.isOffline && !isFlowBlocked {
 		f.sendDatagram(true, 0, port, bytes.Clone(payload))
 		f.flights[len(f.flights)-1].arrivesAt = max(f.now, b.usableAt[port]).Add(f.delays[0])
@@ -262,5 +269,28 @@ func TestBlockedUDPLeadsToOneConnectionAtAnyRoundTrip(t *testing.T) {
 				assert.LessOrEqual(t, bind.connectionCount, max(6, int(delay/(50*time.Millisecond))))
 			})
 		}
+	}
+}
+
+func TestPathSpendsMostOfItsTimeInTheFirstClassThatIsNotThrottled(t *testing.T) {
+	for name, test := range map[string]struct{ firstFreeClass, expected route.Class }{
+		"policer for the mark":   {route.ClassUnmarkedUDP, route.ClassUnmarkedUDP},
+		"policer for UDP":        {route.ClassTLS, route.ClassTLS},
+		"policer for everything": {route.ClassProxy, route.ClassUDP},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			bind := f.startRoutedRun(passAll)
+			bind.isPoliced, bind.policer = func(via *route.Route) bool { return via.Class < test.firstFreeClass }, rate.NewLimiter(8000, 8000)
+			f.advanceTime(20 * time.Second)
+			const sampleCount = 200
+			counts := map[route.Class]int{}
+			for range sampleCount {
+				f.advanceTime(time.Second)
+				counts[f.core.GetRoute(0).Class]++
+			}
+			t.Log(counts, bind.connectionCount)
+			assert.Greater(t, counts[test.expected], sampleCount*8/10, counts)
+		})
 	}
 }

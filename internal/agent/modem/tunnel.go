@@ -31,6 +31,8 @@ const (
 	maxTunnelQueueDelay = 500 * time.Millisecond
 	// maxUnsentBytes is what the kernel may hold beyond the bytes in flight. It cannot be dropped or rescheduled there.
 	maxUnsentBytes = 4 << 10
+	// maxSegmentSize fits an MTU of 1,280 under IPv6 in both directions, for networks that drop larger packets silently.
+	maxSegmentSize = 1280 - 40 - 20
 )
 
 // tunnelTLS checks no certificate. The datagrams have their own authentication and encryption, as over UDP, so the
@@ -107,6 +109,7 @@ func (m *Modem) dialTunnel(ctx context.Context, via *route.Route) (*websocket.Co
 func tuneStream(descriptor uintptr) {
 	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegmentSize)
 }
 
 // exchangeDatagrams sends first and the port's queue, and returns when connection or the port ends.

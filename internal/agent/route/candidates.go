@@ -129,3 +129,12 @@ func countTrue(condition bool) int {
 	}
 	return 0
 }
+
+// findNextClass returns the lowest class above previous that has a candidate.
+func (s *Search) findNextClass(previous Class) (next Class, exists bool) {
+	best := s.findBest(func(c *candidate) bool { return c.route.Class > previous }, func(c *candidate) rank { return rank{int(c.route.Class)} })
+	if best == nil {
+		return ClassUDP, false
+	}
+	return best.route.Class, true
+}

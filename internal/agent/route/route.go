@@ -34,7 +34,7 @@ type Node struct {
 	Alternatives []string
 }
 
-// Class orders routes by preference. A path leaves a working route only for one of a lower class.
+// Class orders routes by preference. A path leaves a working route only for one of a lower class, or if it is throttled.
 type Class uint8
 
 const (

@@ -56,7 +56,7 @@ type Search struct {
 	// confirmedClass is the class of the latest route that carried authenticated traffic.
 	confirmedClass Class
 
-	// IsIdle says that the camera is in contact over some path and has nothing to send.
+	// IsIdle says that the camera has nothing to send.
 	IsIdle   bool
 	isSilent bool
 	// changedAt is when isSilent last changed.
@@ -79,11 +79,13 @@ type Search struct {
 
 	upgradedAt, nextUpgradeAt media.Instant
 	upgradeDelay              time.Duration
+	throttling                throttling
 }
 
 // NewSearch returns the search of a path that is silent and has no candidates. firstNonce should be random.
 func NewSearch(now media.Instant, firstNonce uint32) *Search {
 	s := &Search{nextNonce: firstNonce, round: 1, selectAt: media.Never, upgradedAt: now.Add(-relapseTime), upgradeDelay: upgradeInterval}
+	s.throttling.timeoutAt = media.Never
 	s.SetSilent(now, true)
 	return s
 }
@@ -161,7 +163,7 @@ func (s *Search) IsRoundDue(now media.Instant) bool { return now >= s.findRoundT
 func (s *Search) StartRound(now media.Instant) {
 	if s.round, s.roundAt = s.round+1, now; !s.isSilent {
 		s.nextUpgradeAt = now.Add(upgradeInterval)
-		s.scheduleQueries(now, ClassUDP, s.confirmedClass, upgradeQueryCount)
+		s.scheduleQueries(now, s.throttling.getLowestClass(now), s.confirmedClass, upgradeQueryCount)
 		return
 	}
 	if s.unansweredRoundCount++; s.isUDPSilent(now) || s.isClusterUnfit() {
@@ -178,9 +180,8 @@ func (s *Search) StartRound(now media.Instant) {
 
 // skipClass moves on from the preferred class to the next one that has a candidate, or back to the first.
 func (s *Search) skipClass(now media.Instant) {
-	isHigher := func(c *candidate) bool { return c.route.Class > max(s.preferred.Class, s.minClass) }
-	if next := s.findBest(isHigher, func(c *candidate) rank { return rank{int(c.route.Class)} }); next != nil {
-		s.minClass = next.route.Class
+	if next, exists := s.findNextClass(max(s.preferred.Class, s.minClass)); exists {
+		s.minClass = next
 	} else {
 		s.minClass, s.classTimeout = ClassUDP, min(2*s.classTimeout, maxClassTimeout)
 	}
@@ -199,71 +200,7 @@ func (s *Search) isClusterUnfit() bool {
 }
 
 func (s *Search) needsTLS(now media.Instant) bool {
-	return s.isUDPSilent(now) || s.minClass.IsTLS() || s.preferred.Class.IsTLS()
-}
-
-// HandleReply takes the reply to a query. It returns the query's route if no node had answered on that before.
-func (s *Search) HandleReply(now media.Instant, nonce uint32, canServe bool) *Route {
-	for _, c := range s.candidates {
-		if c.nonce == nonce && c.queriedRound > 0 {
-			isFirst := c.answeredRound == 0
-			if c.isUnfit = !canServe; c.isPending {
-				c.isPending, c.replyDelay = false, now.Sub(c.pendingSince)
-			}
-			s.recordAnswer(now, c)
-			if s.selectAt = min(s.selectAt, max(now.Add(selectionDelay), s.heldUntil)); isFirst {
-				return c.route
-			}
-		}
-	}
-	return nil
-}
-
-// NoteAnswer reports that a handshake packet has arrived on route.
-func (s *Search) NoteAnswer(now media.Instant, route *Route) {
-	if c := findCandidate(s.candidates, route); c != nil {
-		s.recordAnswer(now, c)
-	}
-}
-
-func (s *Search) recordAnswer(now media.Instant, c *candidate) {
-	if c.answeredRound, c.answeredAt = s.round, now; !c.route.Class.IsTLS() {
-		s.unansweredRoundCount = 0
-	}
-}
-
-// TakeSelection returns the route to which the path should move, or nil, and until when to try only that. isInUse reports whether the path already sends on a route.
-func (s *Search) TakeSelection(now media.Instant, isInUse func(*Route) bool) (_ *Route, heldUntil media.Instant) {
-	if now < s.selectAt || !s.isSilent && s.isSearching {
-		return nil, 0
-	}
-	s.selectAt = media.Never
-	best := s.findBest(func(c *candidate) bool { return s.isSelectable(now, c) }, func(c *candidate) rank {
-		return rank{countTrue(c.route.Class < s.minClass), int(c.route.Class), countTrue(c.isUnfit), countTrue(!isInUse(c.route)), c.selectedCount}
-	})
-	if best == nil {
-		return nil, 0
-	}
-	if s.isSilent {
-		s.preferred = *best.route
-	}
-	if isInUse(best.route) {
-		return nil, 0
-	}
-	s.heldUntil = now.Add(best.replyDelay * 3 / 2)
-	s.skipClassAt = max(s.skipClassAt, s.heldUntil.Add(settleTime))
-	return best.markSelected(), s.heldUntil
-}
-
-func (s *Search) isSelectable(now media.Instant, c *candidate) bool {
-	switch class := c.route.Class; {
-	case c.answeredRound == 0 || now.Sub(c.answeredAt) > replyLifetime+c.replyDelay:
-		return false
-	case !s.isSilent:
-		return class < s.confirmedClass
-	default:
-		return !class.IsTLS() || s.needsTLS(now)
-	}
+	return s.isUDPSilent(now) || max(s.minClass, s.preferred.Class, s.throttling.getLowestClass(now)).IsTLS()
 }
 
 // Deadline returns when IsRoundDue or TakeSelection next has a result.
