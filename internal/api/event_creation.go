@@ -97,7 +97,7 @@ func (s *Server) addEventOnce(c *call, request client.NewEvent, event audit.Even
 	ctx, cancel := context.WithTimeout(c.ctx, keyLookupTimeout)
 	defer cancel()
 	// An incomplete or missing answer can only miss a conflict, and a repeated event adds no further marker.
-	stored, _ := s.findMarkers(ctx, audit.BestEffort, event.Camera, event.Marker.Number&^contentMask, event.Marker.Number|contentMask)
+	stored, _, _ := s.findMarkers(ctx, audit.BestEffort, event.Camera, event.Marker.Number&^contentMask, event.Marker.Number|contentMask)
 	switch {
 	case len(stored) == 0 && first.Number != event.Marker.Number:
 		return client.Event{}, apierror.Errorf(apierror.Conflict, "idempotency_key %.80q is in use by a request with another text or time",

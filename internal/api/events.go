@@ -57,10 +57,10 @@ func (s *Server) listEvents(c *call) (client.EventList, error) {
 // findMarkers returns the markers of camera whose numbers are in [firstNumber, lastNumber].
 func (s *Server) findMarkers(
 	ctx context.Context, freshness audit.Freshness, camera media.CameraID, firstNumber, lastNumber uint64,
-) ([]audit.Marker, error) {
+) ([]audit.Marker, audit.Coverage, error) {
 	query := audit.MarkerQuery{Cameras: []media.CameraID{camera}, FirstNumber: firstNumber, LastNumber: lastNumber}
-	markers, _, err := s.Audit.FetchMarkers(ctx, freshness, query)
-	return slices.Concat(markers...), err
+	markers, coverage, err := s.Audit.FetchMarkers(ctx, freshness, query)
+	return slices.Concat(markers...), coverage, err
 }
 
 func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
@@ -90,15 +90,19 @@ func (s *Server) findAlert(ctx context.Context, camera *fleet.Camera, id string)
 	lookup, cancel := context.WithTimeout(ctx, keyLookupTimeout)
 	defer cancel()
 	// The subscription may not yet show the acknowledgement of a request that is being repeated.
-	markers, err := s.findMarkers(lookup, audit.BestEffort, camera.ID, number, number)
+	markers, coverage, err := s.findMarkers(lookup, audit.BestEffort, camera.ID, number, number)
 	if len(markers) == 0 {
 		if open := s.Audit.FindOpenAlert(camera.ID, number); open != nil {
 			return audit.Marker{Added: *open}, nil
 		}
-		markers, err = s.findMarkers(ctx, audit.Recorded, camera.ID, number, number)
+		markers, coverage, err = s.findMarkers(ctx, audit.Recorded, camera.ID, number, number)
 	}
 	if err != nil {
 		return audit.Marker{}, err
+	}
+	if len(markers) == 0 && s.mayLackEvents(coverage) {
+		return audit.Marker{}, apierror.Errorf(apierror.Unavailable, "this node does not know alert %q of camera %q, and has no answer from %s",
+			id, camera.Name, strings.Join(s.listNodeNames(coverage.Unreachable), ", "))
 	}
 	if len(markers) == 0 || markers[0].Added.Action != audit.ActionAlert {
 		return audit.Marker{}, apierror.Errorf(apierror.NotFound, "camera %q has no alert %q", camera.Name, id)

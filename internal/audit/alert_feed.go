@@ -72,11 +72,14 @@ type alertFeed struct {
 
 // serveAlertPoll runs on an index node.
 func (l *Log) serveAlertPoll(ctx context.Context, poll alertPoll) (alertChanges, error) {
-	// A copy that is being refilled may have an old alert without its acknowledgement.
-	if _, err := l.catchUp(ctx, Stored, index.Cursors{}); err != nil {
-		return alertChanges{}, err
-	}
 	for expired := time.After(alertPollPeriod); ; {
+		// A copy that is being refilled may have an old alert without its acknowledgement. That can begin while the poll is held.
+		if _, err := l.catchUp(ctx, Stored, index.Cursors{}); err != nil {
+			return alertChanges{}, err
+		}
+		if time.Since(l.openedAt) < deliveryMargin && l.config.Index.IsOnlyReachableIndexNode() {
+			return alertChanges{}, index.ErrMerging // Its links are still opening.
+		}
 		changes, changed, err := l.feed.readChanges(l.database, poll.Cursor)
 		if err != nil {
 			return changes, err

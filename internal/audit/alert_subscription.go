@@ -174,20 +174,25 @@ func (s *alertSubscription) followFeed(ctx context.Context, isImmediate bool) er
 	for _, alert := range changes.Opened {
 		delete(s.unlisted, getAlertID(alert))
 	}
-	s.publishChanges(changes, false)
-	if changes.IsSnapshot && len(s.unlisted) > 0 {
+	needsCheck := changes.IsSnapshot && len(s.unlisted) > 0
+	if s.publishChanges(changes, needsCheck && s.view.IsLocal); needsCheck {
 		return s.followFeed(ctx, true)
 	}
 	return nil
 }
 
 // followLocalCopy applies what this node holds, and returns a channel that is closed when that changes. It skips
-// the alerts from before the last answer of an index node, whose acknowledgements this node may never have held.
+// the alerts from before the last answer of an index node, whose acknowledgements this node may never have held. A process that
+// has had no answer takes them all, but only once its links have had deliveryMargin to open.
 func (s *alertSubscription) followLocalCopy() <-chan struct{} {
 	var changes alertChanges
 	alerts, changed, _ := s.log.database.getOpenAlerts() // A failed copy adds nothing.
+	earliest := s.answeredAt.Add(-deliveryMargin)
+	if age := time.Since(s.log.openedAt); s.answeredAt == 0 && age < deliveryMargin {
+		earliest = s.log.config.Now().Add(-age)
+	}
 	for _, alert := range alerts {
-		if s.answeredAt == 0 || alert.Time >= s.answeredAt.Add(-deliveryMargin) {
+		if alert.Time >= earliest {
 			changes.Opened = append(changes.Opened, alert)
 		}
 	}

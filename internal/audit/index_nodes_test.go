@@ -2,12 +2,14 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -156,15 +158,15 @@ func TestAlertsSurviveTheLossOfTheFollowedIndexNode(t *testing.T) {
 	require.Len(t, f.logs[4].GetOpenAlerts().Alerts, 2)
 
 	// Only index node 1 and its subscriber learn of the third alert.
-	for node, cutNodes := range map[mesh.NodeID][]mesh.NodeID{1: {2, 3, 4, 5}, 2: {1}, 3: {1}, 5: {1}} {
-		f.meshes[node].SetCutNodes(cutNodes...)
-	}
-	require.Eventually(t, func() bool { return f.logs[1].config.Index.IsIsolated() }, waitTimeout, pollInterval)
-	f.logs[1].Record(newMarkerEvent(ActionAlert, 3, 0))
+	require.NoError(t, f.logs[1].database.runOperation(func(db *pebble.DB) error { // Without a count, it is never forwarded.
+		writes := db.NewIndexedBatch()
+		defer f.logs[1].database.openAlerts.invalidate()
+		return errors.Join(writeEvent(writes, new(newMarkerEvent(ActionAlert, 3, 0)), 1, 0), writes.Commit(pebble.NoSync), writes.Close())
+	}))
 	f.waitForAlerts(4, false, "alert 1", "alert 2", "alert 3")
-	f.confirmEvents(5, newMarkerEvent(ActionAcknowledge, 1, 0), newMarkerEvent(ActionAlert, 4, 0))
 
 	f.separateNodes(1)
+	f.confirmEvents(5, newMarkerEvent(ActionAcknowledge, 1, 0), newMarkerEvent(ActionAlert, 4, 0))
 	f.waitForAlerts(4, false, "alert 2", "alert 3", "alert 4")
 	f.confirmEvents(4, newMarkerEvent(ActionAcknowledge, 3, 0))
 	require.NoError(t, f.logs[4].RefreshOpenAlerts(t.Context()))
@@ -209,5 +211,33 @@ func TestSubscriberThatIsFarBehindGetsASnapshot(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, position == 0, changes.IsSnapshot)
 		require.Len(t, changes.Opened, expectedCount)
+	}
+}
+
+func TestRestartedNodeOpensNoAlertThatWasAcknowledgedElsewhere(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string]mesh.NodeID{"index node": 3, "other node": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, disk := startFleet(t, "abca", restarted), vfs.NewMem()
+			alert := newMarkerEvent(ActionAlert, 1, time.Second)
+			f.confirmEvents(1, alert, newMarkerEvent(ActionAcknowledge, 1, 0), newMarkerEvent(ActionAlert, 2, 0))
+			database, err := openDatabase(testDirectory, disk, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			_, err = database.insertBatch(eventBatch{Origin: 1, Events: []Event{alert}})
+			require.NoError(t, errors.Join(err, database.close()))
+			f.separateNodes(restarted)
+			f.startLog(restarted, disk)
+			require.NoError(t, f.logs[restarted].RefreshOpenAlerts(t.Context()))
+			view := f.logs[restarted].GetOpenAlerts()
+			require.True(t, view.IsLocal)
+			f.separateNodes()
+			for ; view.IsLocal; view = f.logs[restarted].GetOpenAlerts() {
+				require.Empty(t, view.Alerts)
+				<-view.Changed
+			}
+			require.Len(t, view.Alerts, 1)
+			require.Equal(t, "alert 2", view.Alerts[0].Detail)
+		})
 	}
 }

@@ -64,6 +64,7 @@ type Config struct {
 // Log is one node's part of the audit log.
 type Log struct {
 	config   Config
+	openedAt time.Time
 	database *database
 	stream   *index.Stream
 	reads    fleetReads
@@ -108,6 +109,7 @@ func Open(config Config) (*Log, error) {
 		origin:   index.NewOrigin(),
 		copies:   map[mesh.NodeID]uint64{},
 		database: database,
+		openedAt: time.Now(),
 		viewings: viewingSet{
 			lastID: viewingID{Process: rand.Uint64()}, open: map[*Event]struct{}{}, replays: map[replayViewKey]*replayView{},
 		},

@@ -56,14 +56,20 @@ func (s *Service) ReachesIndexNode() bool {
 	return slices.ContainsFunc(s.ListIndexNodes(), s.config.Mesh.IsReachable)
 }
 
-func (s *Service) reachesOtherIndexNode() bool {
-	return slices.ContainsFunc(s.ListIndexNodes(), func(node mesh.NodeID) bool { return node != s.self && s.config.Mesh.IsReachable(node) })
+// IsOnlyReachableIndexNode reports whether the cluster has other index nodes, and this one reaches none of them.
+func (s *Service) IsOnlyReachableIndexNode() bool {
+	return len(s.ListIndexNodes()) > 1 && len(s.listOtherIndexNodes()) == 0
+}
+
+// listOtherIndexNodes returns the reachable ones.
+func (s *Service) listOtherIndexNodes() []mesh.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.ListIndexNodes()), func(node mesh.NodeID) bool { return node == s.self || !s.config.Mesh.IsReachable(node) })
 }
 
 // demoteAbsentNodes demotes the index nodes that are unreachable or not among previous, and this one while it reaches no other.
 func (s *Service) demoteAbsentNodes(members, previous []mesh.NodeID) {
 	for _, node := range members {
-		if !slices.Contains(previous, node) || !s.config.Mesh.IsReachable(node) || (node == s.self && !s.reachesOtherIndexNode()) {
+		if !slices.Contains(previous, node) || !s.config.Mesh.IsReachable(node) || (node == s.self && s.IsOnlyReachableIndexNode()) {
 			s.demotedAt.Store(node, time.Now())
 		}
 	}

@@ -23,14 +23,13 @@ const (
 	dropDelay = 5 * time.Second
 )
 
-// The values of Stream.mergeState.
-const (
-	mergeUnchecked int32 = iota
-	mergeComplete
-	// mergeAlone is complete as far as this node can tell while it reaches no other index node.
-	mergeAlone
-	mergeIncomplete
-)
+// mergeState is the immutable result of an index node's comparisons with all nodes. Stream.merge is nil before the first.
+type mergeState struct {
+	// isIncomplete is set from a failed first comparison until one succeeds.
+	isIncomplete bool
+	// comparedNodes are the other index nodes that were reachable at any successful one.
+	comparedNodes []mesh.NodeID
+}
 
 // ErrMerging reports that an index node lacks changes that other nodes have, as a new one does.
 var ErrMerging = errors.New("this node is still receiving changes from the other nodes")
@@ -62,11 +61,13 @@ func (s *Stream) reportBacklog(_ context.Context, request backlogRequest) (Curso
 	return held, err
 }
 
-// IsMerged reports whether this index node has had all changes of the reachable nodes since it became one, since Reset, and since
-// it was last cut off from the other index nodes. A later backlog does not change that.
+// IsMerged reports whether this index node has had all changes of the reachable nodes, at a time when it reached each index node
+// that it reaches now. That must be after it became one, after Reset, and after it was last cut off from the others. A later
+// backlog does not change the result.
 func (s *Stream) IsMerged() bool {
-	state := s.mergeState.Load()
-	return state == mergeComplete || (state == mergeAlone && !s.service.reachesOtherIndexNode())
+	state := s.merge.Load()
+	return state != nil && !state.isIncomplete &&
+		!slices.ContainsFunc(s.service.listOtherIndexNodes(), func(node mesh.NodeID) bool { return !slices.Contains(state.comparedNodes, node) })
 }
 
 // WaitUntilMerged precedes a read that need not have the latest changes. It returns at once if IsMerged, and is otherwise WaitUntilCaughtUp.
@@ -82,8 +83,8 @@ func (s *Stream) WaitUntilMerged(ctx context.Context) error {
 // had at the call, and otherwise fails with ErrMerging. It returns the nodes that are unreachable or did not answer:
 // the Store may lack changes that only they have. Concurrent callers share their requests.
 func (s *Stream) WaitUntilCaughtUp(ctx context.Context, scope Scope) (unreachable []mesh.NodeID, err error) {
-	switch {
-	case s.mergeState.Load() == mergeIncomplete:
+	switch state := s.merge.Load(); {
+	case state != nil && state.isIncomplete:
 		return nil, ErrMerging
 	case !s.IsMerged():
 		scope = AllNodes // Former index nodes may have what no present one has.
@@ -99,7 +100,7 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 			sources = append(sources, node.ID)
 		}
 	}
-	reachedIndexNode := s.service.reachesOtherIndexNode()
+	comparedNodes := s.service.listOtherIndexNodes()
 	origin, head := s.GetHead()
 	required := Cursors{origin: head}
 	fetching, cancel := context.WithTimeout(ctx, catchUpTimeout)
@@ -118,14 +119,13 @@ func (s *Stream) compareWithNodes(ctx context.Context, scope Scope) (unreachable
 		}
 	}
 	switch err = s.WaitForCursors(ctx, required); {
-	case errors.Is(err, ErrMerging):
-		_ = s.mergeState.CompareAndSwap(mergeUnchecked, mergeIncomplete) || s.mergeState.CompareAndSwap(mergeAlone, mergeIncomplete)
+	case errors.Is(err, ErrMerging) && !s.IsMerged():
+		s.merge.Store(&mergeState{isIncomplete: true})
 	case err == nil && scope == AllNodes && s.generation.Load() == request.Generation:
-		state := mergeAlone
-		if reachedIndexNode {
-			state = mergeComplete
+		if previous := s.merge.Load(); previous != nil {
+			comparedNodes = slices.Compact(slices.Sorted(slices.Values(append(comparedNodes, previous.comparedNodes...))))
 		}
-		s.mergeState.Store(state)
+		s.merge.Store(&mergeState{comparedNodes: comparedNodes})
 	}
 	return unreachable, err
 }
@@ -157,15 +157,15 @@ func (s *Stream) WaitForCursors(ctx context.Context, required Cursors) error {
 func (s *Stream) runMaintenance(ctx context.Context) {
 	for wait.Sleep(ctx, maintenanceInterval) == nil {
 		if !s.service.IsIndexNode() {
-			s.mergeState.Store(mergeUnchecked)
+			s.merge.Store(nil)
 			s.dropSyncedChanges()
 			continue
 		}
-		if !s.service.reachesOtherIndexNode() {
-			s.mergeState.CompareAndSwap(mergeComplete, mergeAlone)
+		if s.IsMerged() && s.service.IsOnlyReachableIndexNode() {
+			s.merge.Store(&mergeState{})
 		}
 		if _, err := s.config.Store.ReadCursors([]Origin{}); err == nil && !s.IsMerged() {
-			_, _ = s.checks.runCheck(ctx, AllNodes, s.compareWithNodes) // It sets mergeState.
+			_, _ = s.checks.runCheck(ctx, AllNodes, s.compareWithNodes) // It sets merge.
 		}
 	}
 }

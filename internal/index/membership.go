@@ -84,12 +84,7 @@ func (s *Service) IsIsolated() bool { return len(s.ListPossibleHolders()) == 0 }
 
 // ListPossibleHolders returns the reachable index nodes, and then the other reachable nodes of the subcluster.
 func (s *Service) ListPossibleHolders() (holders []mesh.NodeID) {
-	members := s.ListIndexNodes()
-	for _, node := range members {
-		if node != s.self && s.config.Mesh.IsReachable(node) {
-			holders = append(holders, node)
-		}
-	}
+	members, holders := s.ListIndexNodes(), s.listOtherIndexNodes()
 	for _, peer := range s.config.Mesh.Peers() {
 		if peer.Reachable && !slices.Contains(members, peer.Member.Node) {
 			holders = append(holders, peer.Member.Node)

@@ -72,7 +72,7 @@ type Stream struct {
 	backlogMethod rpc.Method[backlogRequest, Cursors]
 	// generation changes whenever the Store may have lost changes, so that the senders forget its cursors.
 	generation atomic.Uint64
-	mergeState atomic.Int32
+	merge      atomic.Pointer[mergeState]
 	checks     sharedChecks
 
 	mutex sync.Mutex // A leaf lock.
@@ -122,7 +122,7 @@ func (s *Stream) RequestRelay() {
 // Reset must follow each time that the Store may have lost changes. The other holders then send them again.
 func (s *Stream) Reset() {
 	s.generation.Store(rand.Uint64())
-	s.mergeState.Store(mergeUnchecked)
+	s.merge.Store(nil)
 }
 
 // GetHead returns the arguments of the last Publish.

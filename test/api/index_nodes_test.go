@@ -98,6 +98,9 @@ func TestNodesThatAreNoIndexNodes(t *testing.T) {
 		})
 		require.Contains(t, f.sendNodeRequest(t, 3, token, "GET /api/v1/cameras/1/events?"+period).body, "third")
 
+		require.Equal(t, http.StatusServiceUnavailable, f.sendNodeRequest(t, 3, token, "POST /api/v1/cameras/1/events/abc/acknowledge").status,
+			"the other nodes may have that alert")
+
 		require.NoError(t, f.Kill(3))
 		heal()
 		waitUntil(t, "the second copy reaches the index nodes", func() bool {
