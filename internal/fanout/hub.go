@@ -40,6 +40,9 @@ type Config struct {
 	CacheBytes int64
 	// OnDemandChange, unless it is nil, is called after the result of Hub.Demand has changed. It must not block or call the Hub.
 	OnDemandChange func(media.CameraID)
+	// OnViewerWaiting, unless it is nil, is called on the replica of a camera that has viewers, about once a second while the
+	// owner is unreachable. It has the rules of OnDemandChange.
+	OnViewerWaiting func(media.CameraID)
 	// Now reads the monotonic clock. Nil means media.Now.
 	Now        func() media.Instant
 	Logger     *slog.Logger
@@ -194,8 +197,10 @@ func (h *Hub) Tick(now media.Instant) {
 		if s.upstream != nil {
 			renewals[s.owner] = s.appendSubscribe(renewals[s.owner])
 		}
-		if s.upstream != nil && s.hasReplicaToFollow() && h.tickCount%followTicks == 0 {
-			renewals[s.replica] = s.appendFollow(renewals[s.replica])
+		if s.upstream != nil && h.tickCount%followTicks == 0 {
+			if s.reportWaitingViewer(); s.hasReplicaToFollow() {
+				renewals[s.replica] = s.appendFollow(renewals[s.replica])
+			}
 		}
 		if s.isObsolete(now) {
 			h.removeStream(s)

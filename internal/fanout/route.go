@@ -87,12 +87,22 @@ func (s *stream) handleRoute(now media.Instant, received *record) {
 
 func (s *stream) hasReplicaToFollow() bool { return s.replica != 0 && s.replica != s.hub.self }
 
+// reportWaitingViewer covers the viewers who came after the owner failed. It has told its replica only of the earlier ones.
+func (s *stream) reportWaitingViewer() {
+	if onWaiting := s.hub.config.OnViewerWaiting; onWaiting != nil && s.replica == s.hub.self {
+		if owner, _ := mesh.FindState(s.hub.config.Mesh.Links(), s.owner); !owner.Reachable {
+			onWaiting(s.camera)
+		}
+	}
+}
+
 func (s *stream) appendFollow(buffer []byte) []byte {
 	request := record{recordType: recordFollow, camera: s.camera, epoch: s.epoch}
 	return request.appendHeader(buffer)
 }
 
 func (s *stream) handleFollow(now media.Instant, from mesh.NodeID, request *record) {
+	s.reportWaitingViewer()
 	renewed := follower{from, now.Add(followTimeout)}
 	switch index := slices.IndexFunc(s.followers, func(f follower) bool { return f.node == from }); {
 	case request.epoch < s.epoch:

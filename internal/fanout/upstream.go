@@ -30,7 +30,7 @@ func (s *stream) subscribeUpstream(now media.Instant) {
 	}
 	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: true}
 	s.sendSubscribe()
-	if s.hasReplicaToFollow() {
+	if s.reportWaitingViewer(); s.hasReplicaToFollow() {
 		s.hub.config.Mesh.Send(s.replica, mesh.KindFanout, s.appendFollow(nil))
 	}
 }

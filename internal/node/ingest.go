@@ -12,11 +12,12 @@ import (
 
 func (n *node) buildFanout() (err error) {
 	if n.hub, err = fanout.New(fanout.Config{
-		Mesh:           n.mesh,
-		CacheBytes:     n.budget.fanout,
-		OnDemandChange: func(camera media.CameraID) { n.ingest.ReviewCameras([]media.CameraID{camera}) },
-		Logger:         n.logger,
-		Registerer:     n.registry,
+		Mesh:            n.mesh,
+		CacheBytes:      n.budget.fanout,
+		OnViewerWaiting: func(camera media.CameraID) { n.ownership.NoteWaitingViewer(camera) },
+		OnDemandChange:  func(camera media.CameraID) { n.ingest.ReviewCameras([]media.CameraID{camera}) },
+		Logger:          n.logger,
+		Registerer:      n.registry,
 	}); err != nil {
 		return err
 	}

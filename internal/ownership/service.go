@@ -193,6 +193,13 @@ func (s *Service) HandleReport(report coordinator.Report) {
 	wait.Notify(s.wakeup)
 }
 
+// NoteWaitingViewer gives the takeover of camera the priority of a watched one. It does not wait for the Service's lock.
+func (s *Service) NoteWaitingViewer(camera media.CameraID) {
+	if current, exists := s.Lookup(camera); exists {
+		s.HandleReport(coordinator.Report{Record: current, HasWaitingViewer: true})
+	}
+}
+
 // Loads returns the number of cameras on each node that has had any.
 func (s *Service) Loads() map[mesh.NodeID]Load {
 	s.mutex.Lock()

@@ -21,6 +21,8 @@ type Report struct {
 	MinEpoch media.Epoch
 	// IsUnserved says that the camera's agent sends to this node, while a member has failed or has no space.
 	IsUnserved bool
+	// HasWaitingViewer says that a viewer waits for the camera, whose owner has failed. Such a report has no Status.
+	HasWaitingViewer bool
 	// OutdatedEdge, if not zero, has relayed a datagram under an earlier epoch than Record's. It gets an announcement.
 	OutdatedEdge mesh.NodeID
 }
@@ -41,7 +43,9 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		camera.newSpool = report.Spool
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool || report.HasCopiedSpool
-	if pair := camera.record.Pair; pair == report.Record.Pair {
+	if pair := camera.record.Pair; report.HasWaitingViewer {
+		camera.status.Demand |= media.DemandWatched
+	} else if pair == report.Record.Pair {
 		if camera.status = report.Status; report.IsUnserved {
 			camera.isSending = true
 			c.evacuateCamera(camera)

@@ -74,6 +74,9 @@ func newProcess(n *node) *process {
 	p.store, storeErr = p.openStore()
 	p.hub, hubErr = fanout.New(fanout.Config{
 		Mesh: p, CacheBytes: unlimitedBytes, Now: p.getNow,
+		OnViewerWaiting: func(camera media.CameraID) {
+			p.reports = append(p.reports, coordinator.Report{Record: p.coordinator.Lookup(camera), HasWaitingViewer: true})
+		},
 		OnDemandChange: func(camera media.CameraID) { p.shards.ReviewCameras([]media.CameraID{camera}) },
 	})
 	if !s.requireSuccess(cmp.Or(storeErr, hubErr)) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/replication"
@@ -89,6 +90,31 @@ func TestNodeThatKeepsBeingDegradedLosesEachCameraOnce(t *testing.T) {
 	assert.InEpsilon(t, watched+streaming, s.summary.EpochChanges, 0.1)
 	s.runFor(2 * time.Minute)
 	assertBalanced(t, s, 0.25)
+}
+
+func TestViewerEndsTheDampingOfItsCamerasTakeover(t *testing.T) {
+	s := startClaimedCluster(t, 4, 40)
+	for range 3 { // These false suspicions raise the damping to its limit.
+		s.scheduleAfter(1400*time.Millisecond, s.nodes[0].pauseProcess())
+		s.scheduleAfter(1600*time.Millisecond, raiseCounters(&s.control.outages))
+		s.runFor(2 * time.Second)
+	}
+	var orphaned []media.CameraID
+	for id := range media.CameraID(40) {
+		if s.control.records[id+1].Owner.Node == 1 {
+			orphaned = append(orphaned, id+1)
+		}
+	}
+	s.nodes[0].killProcess(true)
+	s.runFor(time.Second / 2)
+	for index, n := range s.nodes[1:] {
+		n.process.hub.NewViewer(func() {}).AddSubscription(n.process.getNow(), 0, fanout.Subscription{Camera: orphaned[index]})
+	}
+	s.runFor(time.Second / 5)
+	for index, id := range orphaned {
+		assert.Equal(t, index >= 3, s.control.records[id].Owner.Node == 1, "camera %d", id)
+	}
+	require.NoError(t, s.err)
 }
 
 func TestStallingHostsMoveFewCameras(t *testing.T) {
