@@ -243,7 +243,7 @@ for (const [width, height, query] of [[390, 664, ""], [820, 1100, "&enlarged=1"]
     const page = await openConsole(t, `/?cameras=1,2,3,4&time=${recordedTime}&paused${query}`, { viewport: { width, height } });
     await waitUntil("each tile has a time", async () => await page.locator(".tile time", { hasText: ":" }).count() === 4);
     const hiddenWidths = await page.locator(".tile time").evaluateAll((times) => times.map((time) => {
-      const text = (time.lastElementChild ?? time).lastChild;
+      const text = time.querySelector(".tile-clock").lastChild;
       const range = new Range();
       range.selectNodeContents(text);
       range.setEnd(text, text.data.lastIndexOf(":") + 3);

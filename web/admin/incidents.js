@@ -103,8 +103,9 @@ function createIncidentTable(events, isSupervisor, onHold) {
   const getKey = (/** @type {IncidentEvent} */ event) => event.press_id ?? event;
   const rows = [...new Set(events.map(getKey))].map((key) => events.filter((event) => getKey(event) === key));
   return createTable(rows, "No alert or bookmark matches.", {
-    Time: (row) => createElement("a", { href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}${INCIDENT_HASH}` },
-      createTime(row[0].time)),
+    Time: (row) => createElement("a", {
+      href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}${row[0].kind === "bookmark" ? "&paused" : ""}${INCIDENT_HASH}`,
+    }, createTime(row[0].time)),
     Unit: (row) => row.map(formatCameraName).join(", "),
     Event: (row) => createElement("p", {},
       row[0].kind === "alert" ? createBadge("Alert", "danger") : createBadge("Bookmark"), row[0].text,

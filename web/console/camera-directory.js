@@ -93,6 +93,10 @@ export class CameraDirectory extends Observable {
     return (this.getCamera(cameraId) ?? this.content.units.get(cameraId))?.name ?? `Camera ${cameraId}`;
   }
 
+  listWallNames() {
+    return this.#layout.cameraIds.map((id) => this.getName(id));
+  }
+
   /** @param {Camera[]} cameras Results of a search that go on the wall. They serve until the node sends them. */
   addCameras(cameras) {
     for (const camera of cameras) if (!this.getCamera(camera.id)) this.content.cameras.set(camera.id, camera);

@@ -21,6 +21,9 @@ const formatFilter = ({ words, group, state, min_backlog_bytes: backlog, near })
 export class CameraPanel {
   #directory;
   #layout;
+  #playback;
+  /** @type {string[]} Those of the page. */
+  #names = [];
   /** The camera by whose distance the list is sorted, or 0. */
   #originId = 0;
   /** The filter of the rows in the list, as formatFilter gives it. */
@@ -53,7 +56,8 @@ export class CameraPanel {
   #sortByNameButton = createIconButton("close", "Sort by name", () => this.#applyFilter(0));
 
   /** @param {import("./console.js").Model} model */
-  constructor({ directory, layout }) {
+  constructor({ directory, layout, playback }) {
+    this.#playback = playback;
     this.#directory = directory;
     this.#layout = layout;
     this.element = createElement("aside", { className: "camera-panel", tabIndex: -1 },
@@ -140,12 +144,14 @@ export class CameraPanel {
     const origin = this.#directory.getCamera(page?.search.near ?? 0);
     let summary = status === "outdated" ? "The list is unavailable" : "Loading cameras…";
     if (page) summary = (page.match_count < page.total_count ? `${page.match_count.toLocaleString()} of ` : "") + formatCount(page.total_count, "camera");
-    if (origin?.position) summary = appendFixAge(`Nearest to ${origin.name}`, origin);
+    if (origin?.position) summary = appendFixAge(`Nearest to ${origin.name}${this.#playback.position === undefined ? "" : " now, not in the replay"}`, origin);
     setText(this.#summary, summary + STATUS_SUFFIXES[status]);
     this.#sortByNameButton.hidden = !origin?.position;
     this.#list.element.classList.toggle("outdated", status === "outdated");
     if (!page) return;
-    this.#list.setPage(page.ids.flatMap((id) => this.#directory.getCamera(id) ?? []), page.search.offset ?? 0, page.match_count);
+    const cameras = page.ids.flatMap((id) => this.#directory.getCamera(id) ?? []);
+    this.#names = cameras.map(({ name }) => name);
+    this.#list.setPage(cameras, page.search.offset ?? 0, page.match_count);
     if (this.#shownFilter !== formatFilter(page.search)) {
       this.#shownFilter = formatFilter(page.search);
       this.#list.moveActiveRow(-Infinity);
@@ -173,7 +179,7 @@ export class CameraPanel {
     row.ariaSelected = String(this.#layout.cameraIds.includes(camera.id));
     row.setAttribute("title", `${camera.name}\n${cause}`.trim());
     row.replaceChildren(
-      setCameraName(createElement("strong"), camera.name),
+      setCameraName(createElement("strong"), camera.name, this.#names),
       createElement("span", { className: "camera-state", "data-state": camera.state }, label),
       createElement("small", { className: "truncate muted" },
         hasOpenAlert(camera.id) && createElement("span", { className: "alert-badge" }, "Alert"), details.filter(Boolean).join(" · ")));

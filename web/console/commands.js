@@ -9,7 +9,9 @@ import { openExportDialog } from "./export-dialog.js";
 import { toggleFullScreen } from "./full-screen.js";
 import { FrameStepper } from "./frame-stepper.js";
 import { openKeyboardHelp } from "./keyboard.js";
+import { findNearestRecorded } from "./nearest-recorded.js";
 import { SPEEDS } from "./playback.js";
+import { MAX_REPLAY_LAG_MS } from "./replay-feed.js";
 import { createViewLink } from "./view-url.js";
 
 /** @import { Model } from "./console.js" */
@@ -58,6 +60,46 @@ function defineCommand(label, key, action) {
 
 /**
  * @param {Model} model
+ * @param {Views["cameraPanel"]} cameraPanel
+ */
+async function addNearestNow({ directory, layout, playback }, cameraPanel) {
+  const { seekCount } = playback;
+  const origin = directory.getCamera(layout.selectedId);
+  if (!origin?.position) throw new Error("Select a camera that has reported its position.");
+  const { selected: nearest } = await findNearest(origin.position, NEAREST_CAMERA_COUNT, origin.id);
+  if (seekCount !== playback.seekCount) return;
+  const ages = [origin, ...nearest].filter(describeFixAge).map((camera) => `${camera.name}: position ${describeFixAge(camera)}.`);
+  if (nearest.length === 0) showToast("No other connected camera has reported its position.");
+  else if (ages.length > 0) showToast(ages.join(" "));
+  directory.addCameras(nearest);
+  layout.addCameras([origin, ...nearest].map((camera) => camera.id));
+  cameraPanel.showNearest(origin.id);
+}
+
+/** @param {Model} model */
+async function addNearestThen({ directory, layout, playback }) {
+  const { seekCount } = playback;
+  const origin = directory.getCamera(layout.selectedId);
+  if (!origin) throw new Error("Select a camera that has reported its position.");
+  const { nearest, summary } = await findNearestRecorded(origin, playback.getTime(), NEAREST_CAMERA_COUNT);
+  if (seekCount !== playback.seekCount) return;
+  showToast(summary);
+  layout.addCameras([origin, ...nearest].map((camera) => camera.id));
+}
+
+/**
+ * Returns the time of the picture that the user sees, which in a gap of a replay is none. It is rounded up, so that a replay
+ * that is paused there shows that picture and not the one before.
+ * @param {Model["playback"]} playback
+ * @param {number | undefined} pictureTime
+ */
+function getMarkedTime(playback, pictureTime = NaN) {
+  const isShown = playback.position === undefined ? pictureTime > 0 : Math.abs(playback.position - pictureTime) <= MAX_REPLAY_LAG_MS;
+  return Math.ceil(isShown ? pictureTime : playback.getTime());
+}
+
+/**
+ * @param {Model} model
  * @param {Views} views
  */
 function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport }) {
@@ -66,17 +108,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     focusSearch: defineCommand("Find a camera", "/", () => cameraPanel.focusSearch()),
     selectPrevious: defineCommand("Select the previous feed", "[", () => layout.selectAdjacent(-1)),
     selectNext: defineCommand("Select the next feed", "]", () => layout.selectAdjacent(1)),
-    addNearest: defineCommand("Add the nearest cameras", "n", async () => {
-      const origin = directory.getCamera(layout.selectedId);
-      if (!origin?.position) throw new Error("Select a camera that has reported its position.");
-      const { selected: nearest } = await findNearest(origin.position, NEAREST_CAMERA_COUNT, origin.id);
-      const ages = [origin, ...nearest].filter(describeFixAge).map((camera) => `${camera.name}: position ${describeFixAge(camera)}.`);
-      if (nearest.length === 0) showToast("No other connected camera has reported its position.");
-      else if (ages.length > 0) showToast(ages.join(" "));
-      directory.addCameras(nearest);
-      layout.addCameras([origin, ...nearest].map((camera) => camera.id));
-      cameraPanel.showNearest(origin.id);
-    }),
+    addNearest: defineCommand("Add the nearest cameras", "n", () => (model.playback.position === undefined ? addNearestNow(model, cameraPanel) : addNearestThen(model))),
     toggleMap: defineCommand("Show or hide the map", "p", () => map.toggleVisibility()),
     toggleSound: defineCommand("Listen to the feed", "s", () => model.playback.toggleSound(layout.selectedId)),
     toggleLowestDelay: defineCommand("Lowest delay, less smooth", "d", () => model.playback.toggleLowestDelay(layout.selectedId)),
@@ -92,7 +124,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     addBookmark: defineCommand("Bookmark this moment", "b", () => {
       const camera = directory.getCamera(layout.selectedId);
       if (!camera) throw new Error("Add the camera to bookmark to the wall first.");
-      openBookmarkForm(camera, model.playback.getTime(), () => timeline.restartPolling());
+      openBookmarkForm(camera, getMarkedTime(model.playback, wall.getSelectedTile()?.getPictureTime()), () => timeline.restartPolling());
     }),
     clearSelection: defineCommand("Clear the export range", "escape", () => timeline.setSelection(undefined)),
     exportVideo: defineCommand("Export video", "e", () => {
@@ -100,7 +132,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
       if (layout.cameraIds.length === 0) throw new Error("Add the cameras to export to the wall first.");
       const time = model.playback.getTime();
       openExportDialog(layout.cameraIds.map((id) => ({ id, name: directory.getName(id) })),
-        timeline.selection ?? { start: time - EXPORT_MARGIN_MS, end: Math.min(time + EXPORT_MARGIN_MS, getClusterTime()) });
+        timeline.takeSelection() ?? { start: time - EXPORT_MARGIN_MS, end: Math.min(time + EXPORT_MARGIN_MS, getClusterTime()) });
     }),
   };
 }

@@ -21,7 +21,7 @@ export function bindKeys(commands, layout) {
     const target = /** @type {Element} */ (event.target);
     const hasModifier = (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState("AltGraph");
     if (hasModifier || target.closest("input, select, dialog") || (event.key === " " && target.closest("button"))) return;
-    if (/^[1-9]$/.test(event.key)) layout.update({ selectedId: layout.cameraIds[Number(event.key) - 1] });
+    if (/^[1-9]$/.test(event.key)) layout.update({ selectedId: layout.listShownIds()[Number(event.key) - 1] });
     const command = commandsByKey.get(event.key.toLowerCase());
     if (!command) return;
     event.preventDefault();

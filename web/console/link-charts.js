@@ -78,7 +78,7 @@ export class LinkCharts {
 function createRow(name, chart, value, note) {
   return createElement("div", {},
     createElement("strong", { className: "truncate" }, name), chart,
-    createElement("span", {}, value), createElement("span", { className: "muted truncate" }, note));
+    createElement("span", {}, value), createElement("span", { className: "muted" }, note));
 }
 
 /**

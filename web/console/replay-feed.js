@@ -7,7 +7,7 @@ import { describeDecodingError, describeSound, RECORDING_STATE_LABELS } from "./
 /** @import { Frame } from "../stream/records.js" */
 
 /** A replayed picture that is this much before the position gets a warning. */
-const MAX_REPLAY_LAG_MS = 1500;
+export const MAX_REPLAY_LAG_MS = 1500;
 /** A seek that is faster than this shows no warning in between. */
 const SEEK_WARNING_DELAY_MS = 300;
 /** The player gets frames only this far past the position, so that late footage can still go before the others. */

@@ -50,8 +50,9 @@ export class Tile {
   #name = createElement("h3");
   #warning = createElement("p", { className: "tile-warning" });
   #date = createElement("span", { className: "tile-date truncate" });
-  #timeOfDay = createElement("span", { className: "truncate" });
-  #time = createElement("time", {}, this.#date, this.#timeOfDay);
+  #timeOfDay = createElement("span", { className: "tile-clock" });
+  #zone = createElement("span", { className: "tile-zone truncate" });
+  #time = createElement("time", {}, this.#date, this.#timeOfDay, this.#zone);
   #provisional = createElement("strong", { className: "provisional", hidden: true }, "Unapproved device");
   #detail = createElement("span", { className: "tile-detail truncate" });
 
@@ -119,11 +120,14 @@ export class Tile {
     const camera = this.#model.directory.getCamera(this.#cameraId);
     const isRevoked = mark === "offline" && camera?.state === "revoked";
     setText(this.#mark, isRevoked ? "revoked" : mark);
-    setCameraName(this.#name, this.#model.directory.getName(this.#cameraId));
+    setCameraName(this.#name, this.#model.directory.getName(this.#cameraId), this.#model.directory.listWallNames());
     const cause = warning && mark !== "replay" ? describeCause(camera) : "";
     setText(this.#warning, isRevoked ? "Key revoked" : `${cause}\n${warning}`.trim());
     setText(this.#date, dateText);
-    setText(this.#timeOfDay, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
+    const [, clockText, zoneText] = /^(.*:\d\d)?(.*)$/s.exec(timeText) ?? [];
+    setText(this.#timeOfDay, clockText ?? "");
+    this.#timeOfDay.classList.toggle("estimated", Boolean(picture?.isTimeEstimated));
+    setText(this.#zone, picture?.isTimeEstimated ? `${zoneText} (estimated)` : zoneText);
     setText(this.#detail, detail);
   }
 

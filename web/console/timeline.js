@@ -32,6 +32,7 @@ const HINT = "Click to replay. Drag to select a range to export.";
 export class Timeline {
   /** @type {TimeRange | undefined} The range that the user has dragged over. */
   selection;
+  #isExported = false;
   #model;
   #cameraId = 0;
   #visible = { start: 0, end: 0 };
@@ -86,7 +87,7 @@ export class Timeline {
     // The range stays while the pointer is down, so that a drag means the times that the user saw.
     if (!this.#dragStart && (time < this.#visible.start || time > this.#visible.end)) this.#moveVisibleRange();
     else if (hasCameraChanged) this.restartPolling();
-    setCameraName(this.#title, this.#cameraId ? directory.getName(this.#cameraId) : "No camera selected");
+    setCameraName(this.#title, this.#cameraId ? directory.getName(this.#cameraId) : "No camera selected", directory.listWallNames());
     this.#positionElement(this.#playhead, time);
     this.#track.ariaValueText = playback.position === undefined ? "Live" : formatTime(time);
   }
@@ -98,6 +99,7 @@ export class Timeline {
     this.#visible = { start, end: start + durationMs };
     this.#axis.replaceChildren(...listTicks(this.#visible, this.#scale.selectedIndex)
       .map(({ time, label }) => this.#positionElement(createElement("span", {}, label), time)));
+    if (this.#isExported && this.selection && (this.selection.end <= start || this.selection.start >= this.#visible.end)) this.selection = undefined;
     this.#renderSelection();
     this.restartPolling();
   }
@@ -146,10 +148,21 @@ export class Timeline {
     if (events.length === this.#events.children.length) return;
     this.#events.replaceChildren(...events.map(({ time, kind, text }) => {
       const title = [kind === "alert" ? "Alert" : "Bookmark", formatDateTime(time), text].filter(Boolean).join(" · ");
-      const button = createElement("button", { title, "data-kind": kind, onclick: () => this.#model.playback.seekTo(Date.parse(time)) });
+      const button = createElement("button", { title, "data-kind": kind, onclick: () => this.#openEvent(kind, Date.parse(time)) });
       blurAfterMouseClick(button);
       return this.#positionElement(button, Date.parse(time));
     }));
+  }
+
+  /**
+   * A bookmark marks one picture, and an alert the start of something.
+   * @param {string} kind
+   * @param {number} time
+   */
+  #openEvent(kind, time) {
+    const { playback } = this.#model;
+    playback.seekTo(time);
+    if (kind === "bookmark" && playback.position !== undefined) playback.pauseAt(playback.position);
   }
 
   #renderSelection() {
@@ -159,11 +172,18 @@ export class Timeline {
     setText(this.#hint, selection ? `Selected for export: ${formatDuration(selection.end - selection.start)} from ${formatTime(selection.start)}` : HINT);
   }
 
+  /** Returns the selection for an export. From then on it ends when it leaves the view, so that it does not become the next export's. */
+  takeSelection() {
+    this.#isExported = true;
+    return this.selection;
+  }
+
   /** @param {number[] | undefined} bounds The two ends of the range to export, in any order. */
   setSelection(bounds) {
     const start = Math.min(...bounds ?? []);
     const end = Math.min(Math.max(...bounds ?? []), getClusterTime());
     this.selection = start < end ? { start, end } : undefined;
+    this.#isExported = false;
     this.#renderSelection();
   }
 

@@ -46,8 +46,14 @@ export class WallLayout extends Observable {
     this.update({ cameraIds: this.cameraIds.filter((id) => id !== cameraId) });
   }
 
+  /** Returns the cameras in the order of their tiles on the screen, where an enlarged one is first. */
+  listShownIds() {
+    return this.enlargedId ? [this.enlargedId, ...this.cameraIds.filter((id) => id !== this.enlargedId)] : this.cameraIds;
+  }
+
   /** @param {1 | -1} direction */
   selectAdjacent(direction) {
-    this.update({ selectedId: this.cameraIds.at((this.cameraIds.indexOf(this.selectedId) + direction) % this.cameraIds.length) });
+    const shownIds = this.listShownIds();
+    this.update({ selectedId: shownIds.at((shownIds.indexOf(this.selectedId) + direction) % shownIds.length) });
   }
 }

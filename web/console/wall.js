@@ -20,6 +20,8 @@ export class Wall {
   #tiles = new Map();
   #model;
   #getCommands;
+  /** The selected tile stays in view, also when a banner shrinks the wall, until the user scrolls. */
+  #followsSelection = false;
   #placeholder = createElement("div", { className: "wall-placeholder" },
     createElement("h2", {}, "No cameras on the wall"),
     createElement("p", {}, "Click a camera in the list, or type a unit number and press ", createElement("kbd", {}, "Enter"), "."));
@@ -35,6 +37,7 @@ export class Wall {
     this.element = createElement("section", { className: "wall", "aria-label": "Video wall" }, this.#placeholder, cover);
     model.layout.addObserver(() => this.#renderTiles());
     model.playback.addObserver(() => this.#tiles.forEach((tile) => tile.followPlayback()));
+    for (const type of ["wheel", "pointerdown"]) this.element.addEventListener(type, () => (this.#followsSelection = false), { passive: true });
     new ResizeObserver(() => this.#arrangeGrid()).observe(this.element);
 
     // The compositor runs this animation, so it ends even if a blocked main thread freezes the marks.
@@ -61,14 +64,17 @@ export class Wall {
       tile.close();
       this.#tiles.delete(cameraId);
     }
+    let previous = /** @type {Element} */ (this.#placeholder.nextElementSibling);
     for (const cameraId of cameraIds) {
       const tile = this.#tiles.get(cameraId) ?? new Tile(cameraId, this.#model, this.#getCommands());
-      if (!this.#tiles.has(cameraId)) this.element.append(tile.element);
+      if (previous.nextElementSibling !== tile.element) previous.after(tile.element);
+      previous = tile.element;
       this.#tiles.set(cameraId, tile);
       tile.element.classList.toggle("selected", cameraId === selectedId);
       tile.element.classList.toggle("enlarged", cameraId === enlargedId);
     }
     this.#placeholder.hidden = cameraIds.length > 0;
+    this.#followsSelection = true;
     this.#arrangeGrid();
   }
 
@@ -80,6 +86,7 @@ export class Wall {
     this.element.style.setProperty("--column-count", String(columnCount));
     this.element.style.setProperty("--row-count", String(Math.max(span, Math.ceil((tileCount - 1 + span ** 2) / columnCount))));
     this.element.style.setProperty("--enlarged-span", String(span));
+    if (this.#followsSelection) this.getSelectedTile()?.element.scrollIntoView({ block: "nearest" });
   }
 }
 

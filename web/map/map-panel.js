@@ -87,7 +87,10 @@ export class MapPanel {
   /** @param {() => boolean} isStillExpected */
   async #showAllUnits(isStillExpected) {
     const { area } = await requestJSON("GET", "/positions/extent");
-    if (area && !this.element.hidden && isStillExpected()) this.#canvas.viewport.fitArea(area);
+    if (!area || this.element.hidden || !isStillExpected()) return;
+    const [map, search, buttons, card] = [this.element, ...this.element.querySelectorAll(".map-search input, .map-buttons, .map-card")]
+      .map((part) => part.getBoundingClientRect());
+    this.#canvas.viewport.fitArea(area, { top: search.bottom - map.top, right: map.right - buttons.left, bottom: card.height && map.bottom - card.top });
   }
 
   /** Shows all units once there are any, unless the user has moved the map. */

@@ -82,6 +82,8 @@ export class PlaceCard {
     this.#rows.replaceChildren(...rows.map(({ id, name, detail }) => createElement("li", {},
       createElement("button", { onclick: () => this.#model.layout.showCameras([id]) },
         name, " ", createElement("small", { className: "muted" }, detail)))));
+    // A card that has to scroll shows the answer rather than the question.
+    this.element.scrollTop = summary ? this.#result.offsetTop - this.#title.offsetTop : 0;
   }
 
   /**

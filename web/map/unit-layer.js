@@ -37,8 +37,9 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
   const radius = fontSize * (isDetailed ? 0.45 : 0.2);
   const watched = visible.filter((unit) => watchedIds.includes(unit.id));
   const alerted = visible.filter((unit) => hasOpenAlert(unit.id));
-  const labels = [...new Set([...alerted, ...watched, ...isDetailed ? visible : []])]
-    .map((unit) => createNameLabel(context, viewport, fontSize, unit));
+  const named = [...new Set([...alerted, ...watched, ...isDetailed ? visible : []])];
+  const names = named.map(({ name }) => name);
+  const labels = named.map((unit) => createNameLabel(context, viewport, fontSize, unit, names));
   labels.splice(alerted.length, 0, ...createCountLabels(context, viewport, fontSize, visible));
   drawLabels(context, viewport, theme, labels);
   context.fillStyle = getColor("alert");
@@ -125,13 +126,14 @@ const measureLabel = (context, fontSize, text) => context.measureText(text).widt
  * @param {Viewport} viewport
  * @param {number} fontSize
  * @param {Unit} unit
+ * @param {string[]} otherNames
  * @returns {Label}
  */
-function createNameLabel(context, viewport, fontSize, unit) {
+function createNameLabel(context, viewport, fontSize, unit, otherNames) {
   const { x, y } = viewport.toScreen(unit);
   const offset = 4 * fontSize / 3;
   for (let length = MAX_LABEL_LENGTH; ; length--) {
-    const text = [shortenName(unit.name, length), unit.fixAge].filter(Boolean).join(", ");
+    const text = [shortenName(unit.name, length, otherNames), unit.fixAge].filter(Boolean).join(", ");
     const width = measureLabel(context, fontSize, text);
     const left = x + offset + width < viewport.width - BUTTON_COLUMN_EMS * fontSize ? x + offset : x - offset - width;
     if (left < 0 && length > MIN_LABEL_LENGTH) continue;

@@ -108,11 +108,16 @@ export class Viewport extends Observable {
     return { west, south, east, north };
   }
 
-  /** @param {import("../console/camera-directory.js").Area} area */
-  fitArea({ west, south, east, north }) {
+  /**
+   * @param {import("../console/camera-directory.js").Area} area
+   * @param {Record<"top" | "right" | "bottom", number>} covered The pixels at each edge that controls cover.
+   */
+  fitArea({ west, south, east, north }, covered) {
     const { x: left, y: top } = projectPosition({ longitude: west, latitude: north });
     const { x: right, y: bottom } = projectPosition({ longitude: east, latitude: south });
-    const scale = FIT_RATIO * Math.min(this.width / (right - left), this.height / (bottom - top));
+    const [width, height] = [this.width - covered.right, this.height - covered.top - covered.bottom].map((length) => Math.max(length, 1));
+    const scale = FIT_RATIO * Math.min(width / (right - left), height / (bottom - top));
     this.moveTo({ x: (left + right) / 2, y: (top + bottom) / 2 }, Math.min(Math.log2(scale / TILE_SIZE), MAX_FIT_ZOOM));
+    this.panBy(covered.right / 2, (covered.bottom - covered.top) / 2);
   }
 }

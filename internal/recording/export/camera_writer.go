@@ -159,7 +159,10 @@ func (c *cameraWriter) writeLowRateVideo() error {
 			index := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > frame.CaptureTime })
 			isNeeded = isNeeded || len(pending) > maxLowRateLead || index < len(ranges) && ranges[index].Contains(frame.CaptureTime)
 			for ; err == nil && isNeeded && len(pending) > 0; pending = pending[1:] {
-				_, err = low.addFrame(&pending[0])
+				var isWritten bool
+				if isWritten, err = low.addFrame(&pending[0]); isWritten {
+					c.entry.addLowRateTime(pending[0].CaptureTime)
+				}
 			}
 			if err != nil {
 				return err

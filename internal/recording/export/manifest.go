@@ -88,6 +88,8 @@ type CameraEntry struct {
 	PendingBackfill bool `json:"pending_backfill"`
 	// UndecodableFrameCount counts the recorded video frames that are in no file.
 	UndecodableFrameCount int `json:"undecodable_frame_count"`
+	// LowRateTimes are the capture times of the low-rate files' pictures, in runs. Only the report has them.
+	LowRateTimes []media.TimeRange `json:"-"`
 }
 
 // HasVideo reports whether any file has main or low-rate video.

@@ -127,3 +127,21 @@ func TestExportWithSilentNodesNamesThemAndHasNoCompleteEventTrack(t *testing.T) 
 	require.Contains(t, report, "east, west")
 	require.NotContains(t, report, "Not acknowledged")
 }
+
+func TestReportSaysWhichGapsTheLowQualityVideoCovers(t *testing.T) {
+	frames := []media.Frame{newKeyframe(1, 0), newKeyframe(99, 60*time.Second)}
+	for second := range 25 {
+		low := newKeyframe(media.SeriesLow.Sequences().Start+media.Sequence(second), time.Duration(second)*time.Second)
+		low.Track = media.TrackLowVideo
+		frames = append(frames, low)
+	}
+	var gaps []Gap
+	for _, start := range []time.Duration{2 * time.Second, 20 * time.Second, 40 * time.Second} {
+		gaps = append(gaps, Gap{media.TimeRange{Start: testStart.Add(start), End: testStart.Add(start + 10*time.Second)}, "lost", media.TrackVideo})
+	}
+	directory, _ := extractArchive(t, buildArchive(t, frames, gaps...))
+	report, err := os.ReadFile(filepath.Join(directory, reportName))
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)12:00:02.*The low-quality video covers this time\..*12:00:20.*covers only 2025-03-01 12:00:20.000 UTC to 2025-03-01 12:00:24.000 UTC\.`+
+		`.*12:00:40.*There is no low-quality video of this time\.`, string(report))
+}
