@@ -63,8 +63,24 @@ What each later change gained by itself, on a busy machine:
 | Filter the camera list on the rows, and describe only the page. | 138-155 ms to describe all cameras | 9-21 ms for a whole request |
 | A position search counts the incomplete cameras, and names the nearest. 91,000 that never connected and 8,000 on demand were listed at each step of a replay. | 8.7 MB | 10 names for each reason |
 
-What is left: nearly half of an index node's time for changes is CBOR. A contact that rode along with its position would save 50,000
-of the 121,000 entries. It was not built, because the whole is a quarter of a core on three nodes.
+On 12 hosts with 10,000 cameras, decoding CBOR was 139 millicores of each index node. A fixed layout for the frequent parts, and modems
+that stay encoded until a request needs them, took decoding from about 125 to about 75 ms for each second of changes. The rest is in
+equal shares the table's map, and classification. A contact that rode along with its position would save 50,000 of the 121,000 entries.
+It was not built, because the whole is a quarter of a core on three nodes.
+
+## Wrong answers that a second tester found
+
+On 15 nodes with 300 streaming cameras, with every node polled under faults:
+
+| fault | wrong answer | cause and fix |
+| --- | --- | --- |
+| A paused site resumes. | 87 cameras that streamed elsewhere were `offline` on all consoles for 0.7 s. | The former owner took the packets in its socket for new ones, so its contact had the later time. Parts are now ordered by epoch first. |
+| An index node restarts. | 120 were `offline`, unmarked. | It answered before its merge, and counted a heartbeat only at its next tick. |
+| An index node is isolated. | All were `offline`. | With no quorum and no other index node, it cannot tell. They are `unknown`, and the answer is `partial`. A cluster of three keeps `offline`. |
+| A node loses the index nodes. | Units jumped back by up to 84 s. | It still had positions from when it was their owner. The later position stays. |
+
+A node that resumes from a pause can still say `unknown` for about 0.2 s. If all three index nodes and a camera's owner are killed
+within 15 s of its last contact, that contact is lost.
 
 ## Findings on the way
 

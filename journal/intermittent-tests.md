@@ -49,3 +49,5 @@ failed 4 of 8 runs. Its timeout and its 2,000 events are unchanged.
 `TestMinorityOfTwoNodes` failed once at a load average of 150, and the message was not kept. Its majority has no spare node, so 250 ms
 of silence marks an answer as without a quorum, and a client takes a marked answer if the last node needs more than 1 s. An attempt to
 reproduce it at that load failed earlier, because the five nodes never became ready.
+| "a replay leaves a node that stops in the middle of a response" | It listened for the second request only after the first was aborted. A paused replay makes one, which could be over by then. This was deduced from the code. | The page records the response. |
+| Tests with a mocked fleet | Playwright's routing of WebSockets throws in the page if the mock sends just after the page has closed the socket. | The mock replaces the socket inside the page. |

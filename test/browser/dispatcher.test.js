@@ -305,8 +305,9 @@ test("the keyboard alone chooses a span, selects a range and bookmarks a moment"
   await page.getByRole("button", { name: /Bookmark · .* · Suspect leaves/ }).press("Enter");
   await new Tile(page, 1).waitForMark("replay");
   await page.getByRole("button", { name: /Suspect leaves/ }).click();
-  await page.keyboard.press("Space");
   await page.waitForFunction(() => location.search.includes("paused"));
+  await page.keyboard.press("Space");
+  await page.waitForFunction(() => !location.search.includes("paused"));
 });
 
 test("a double click opens a camera, and a future time is refused", { skip: IS_FIREFOX && "its driver sends two single clicks" }, async (t) => {

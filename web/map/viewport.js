@@ -118,6 +118,7 @@ export class Viewport extends Observable {
     const [width, height] = [this.width - covered.right, this.height - covered.top - covered.bottom].map((length) => Math.max(length, 1));
     const scale = FIT_RATIO * Math.min(width / (right - left), height / (bottom - top));
     this.moveTo({ x: (left + right) / 2, y: (top + bottom) / 2 }, Math.min(Math.log2(scale / TILE_SIZE), MAX_FIT_ZOOM));
-    this.panBy(covered.right / 2, (covered.bottom - covered.top) / 2);
+    // A single point stays at the center, which the keyboard picks.
+    if (left < right || top < bottom) this.panBy(covered.right / 2, (covered.bottom - covered.top) / 2);
   }
 }
