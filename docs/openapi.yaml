@@ -184,6 +184,21 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Add and regroup the cameras of a CSV file.
       x-role: administrator
+  /api/v1/cameras/move:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/MoveCamerasRequest"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Move up to 5,000 cameras to a group, all of them or none.
+      x-role: administrator
   /api/v1/cameras/reissue-keys:
     post:
       requestBody:
@@ -2710,6 +2725,18 @@ components:
         - modems
         - total_count
         - total_bytes
+      type: object
+    MoveCamerasRequest:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+        group:
+          type: string
+      required:
+        - cameras
+        - group
       type: object
     NewCamera:
       properties:

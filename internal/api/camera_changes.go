@@ -112,6 +112,24 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 	return s.Directory.DescribeCamera(&updated, new(s.Directory.Observe(c.ctx, camera.ID))), nil
 }
 
+func (s *Server) moveCameras(c *call, request client.MoveCamerasRequest) (noContent, error) {
+	if err := checkCameraCount(request.Cameras, client.MaxMovedCameras); err != nil {
+		return noContent{}, err
+	}
+	cameras, err := c.findCameras(request.Cameras)
+	if err != nil {
+		return noContent{}, err
+	}
+	changes, err := s.Fleet.MoveCameras(c.ctx, convertSlice(cameras, getCameraID), request.Group, c.principal)
+	if err != nil {
+		return noContent{}, err
+	}
+	for _, change := range changes {
+		c.auditChange("camera.update", &change.Camera, formatOldCamera(change.Name, change.OldGroup))
+	}
+	return noContent{}, nil
+}
+
 func formatOldCamera(name, group string) string {
 	return fmt.Sprintf(oldCameraFormat, name, group)
 }

@@ -50,6 +50,9 @@ func (s *Server) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for _, route := range s.listRoutes() {
 		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				s.setRevisionHeader(w.Header()) // A change that names it must not replace one that the answer lacks.
+			}
 			s.serveRoute(route, &responseWriter{ResponseWriter: w, addHeaders: s.addStateHeaders}, r)
 		})
 		if route.contentType == jsonContentType {

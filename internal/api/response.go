@@ -97,9 +97,15 @@ type responseWriter struct {
 	addHeaders func(http.Header)
 }
 
+func (s *Server) setRevisionHeader(header http.Header) {
+	header.Set(client.RevisionHeader, strconv.FormatInt(int64(s.revisions.findRevision(time.Now())), 10))
+}
+
 // addStateHeaders describes the state from which a response was made.
 func (s *Server) addStateHeaders(header http.Header) {
-	header.Set(client.RevisionHeader, strconv.FormatInt(int64(s.revisions.findRevision(time.Now())), 10))
+	if header.Get(client.RevisionHeader) == "" {
+		s.setRevisionHeader(header)
+	}
 	if s.lacksQuorum() {
 		header.Set(client.NoQuorumHeader, "true")
 	}

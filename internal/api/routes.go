@@ -53,6 +53,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/reissue-keys", administrator, commitAs("camera.rotate", exchangeJSON(s.reissueKeys))},
 		{"PATCH /api/v1/cameras/{id}", administrator, commitAs("camera.update", exchangeJSON(s.updateCamera))},
 		{"POST /api/v1/cameras/{id}/rotate", administrator, commitAs("camera.rotate", serveJSON(s.rotateKey))},
+		{"POST /api/v1/cameras/move", administrator, commitAs("camera.update", exchangeJSON(s.moveCameras))},
 		{"POST /api/v1/cameras/delete", administrator, commitAs("camera.delete", exchangeJSON(s.deleteCameras))},
 		{"POST /api/v1/cameras/revoke", supervisor, commitAs("camera.revoke", exchangeJSON(s.revokeCameras))},
 		{"POST /api/v1/cameras/{id}/approve-device", supervisor, commitAs("device.approve", serveJSON(s.approveDevice, "device"))},

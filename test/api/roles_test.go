@@ -92,6 +92,7 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/import", " name\nImported", administrator, 200, 400},
 	{"PATCH /api/v1/cameras/{id}", ` {"name":"Unit 1 front"}`, administrator, 200, 404},
 	{"POST /api/v1/cameras/reissue-keys", ` {"cameras":[1]}`, administrator, 200, 404},
+	{"POST /api/v1/cameras/move", ` {"cameras":[1],"group":"patrol"}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},

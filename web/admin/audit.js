@@ -27,7 +27,7 @@ export function createAuditPage() {
     await completeCameraName(camera);
     return new URLSearchParams({ text: text.value, actor: actor.value, action: action.value, camera_name: camera.value, since: start, until: end });
   };
-  const { element, showFirstPage } = createCursorRegion(buildQuery, async (query, signal) => {
+  const { element, showFirstPage, getQuery } = createCursorRegion(buildQuery, async (query, signal) => {
     /** @type {{events: AuditEvent[], next?: string, action_labels: Record<string, string>, unreachable_nodes?: string[]}} */
     const page = await requestJSON("GET", `/audit?${query}`, undefined, signal);
     showActions(page.action_labels);
@@ -43,15 +43,23 @@ export function createAuditPage() {
     action.value = selected;
   }
 
-  /** @param {SubmitEvent} event */
-  const onsubmit = (event) => {
-    event.preventDefault();
+  const search = () => {
     saveFilters();
     showFirstPage();
   };
+  /** @param {SubmitEvent} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    search();
+  };
+  // The file and the table come from one query, also if the filters were edited since the last search.
+  const exportEvents = () => {
+    search();
+    getQuery().then(downloadEvents).catch((error) => showToast(formatError(error)));
+  };
   return [
-    createHeading("Audit log", "Who viewed, replayed, exported or changed what. Every node keeps a copy.",
-      createButton("Export CSV", () => buildQuery().then(downloadEvents).catch((error) => showToast(formatError(error))))),
+    createHeading("Audit log", "Who viewed, replayed, exported or changed what.",
+      createButton("Export CSV", exportEvents)),
     createElement("form", { className: "row filters", onsubmit },
       createField("Text", text), createField("User", actor), createField("Camera", camera), createField("Action", action),
       createElement("div", { className: "row" }, createField("From", since), createField("To", until)),

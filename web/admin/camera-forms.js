@@ -1,12 +1,15 @@
 import { createElement } from "../lib/dom.js";
 import { formatDateTime } from "../lib/format.js";
-import { requestJSON } from "../lib/request.js";
+import { requestChange, requestJSON } from "../lib/request.js";
+import { createGroupField } from "./camera-groups.js";
+import { markKeysDelivered } from "./camera-keys.js";
 import { createField, createSelect, openForm, showSecret, trackEdits } from "./forms.js";
 
 /** @typedef {import("./cameras.js").Camera} Camera */
 
 /** @param {{name: string, stream_key: string, pending?: boolean}} key */
 function showStreamKey({ name, stream_key: secret, pending }) {
+  markKeysDelivered([{ name }]);
   const warning = pending ? " An unreachable node may still accept the old key." : "";
   const description = `Give this key to the camera's agent with --key-file. It is not shown again.${warning}`;
   showSecret({ title: `Stream key of ${name}`, description, secret, fileName: `${name}.key` });
@@ -15,15 +18,9 @@ function showStreamKey({ name, stream_key: secret, pending }) {
 /** @param {{name: string, group: string}} camera */
 function createCameraFields(camera) {
   const name = createElement("input", { required: true, value: camera.name });
-  const group = createElement("input", { value: camera.group, placeholder: camera.group || "default" });
-  const suggestions = createElement("datalist", { id: "camera-groups" });
-  group.setAttribute("list", suggestions.id);
-  requestJSON("GET", "/groups").then(
-    (/** @type {{groups: {name: string}[]}} */ list) => suggestions.append(...list.groups.map((known) => new Option(known.name))),
-    () => suggestions.remove(),
-  );
-  return { fields: [createField("Name", name), createField("Group", group), suggestions],
-    readValues: () => ({ name: name.value, group: group.value }) };
+  const { field, input: group } = createGroupField("Group", camera.group);
+  group.placeholder = camera.group || "default";
+  return { fields: [createField("Name", name), ...field], readValues: () => ({ name: name.value, group: group.value }) };
 }
 
 /** @param {() => void} onChange */
@@ -56,33 +53,10 @@ export function openEditForm(camera, onChange) {
  * @param {() => void} onChange
  */
 export function openRotateForm(camera, onChange) {
-  const submit = () => requestJSON("POST", `/cameras/${camera.id}/rotate`).then(showStreamKey).then(onChange);
+  const submit = () => requestChange("POST", `/cameras/${camera.id}/rotate`, undefined, camera.revision).then(showStreamKey).finally(onChange);
   openForm({ title: `New key for ${camera.name}`, submitText: "Issue key", submit },
+    camera.state === "revoked" && createElement("p", { className: "warning-text" }, "This camera is revoked. A new key ends its revocation."),
     "The camera cannot stream until it has the new key. It keeps its unsent footage and uploads it then.");
-}
-
-/**
- * @param {Camera} camera
- * @param {() => void} onChange
- */
-export function openRevokeForm(camera, onChange) {
-  const submit = async () => {
-    const { pending } = await requestJSON("POST", "/cameras/revoke", { cameras: [camera.id] });
-    onChange();
-    if (pending.length > 0) throw new Error("The revocation is pending: every reachable node refuses the key, but an unreachable node may not. Try again to check.");
-  };
-  openForm({ title: `Revoke the key of ${camera.name}`, submitText: "Revoke key", isDestructive: true, submit },
-    "The camera's video stops at once. Saved footage stays. Only an administrator can issue a new key.");
-}
-
-/**
- * @param {Camera} camera
- * @param {() => void} onChange
- */
-export function openDeleteForm(camera, onChange) {
-  const submit = () => requestJSON("POST", "/cameras/delete", { cameras: [camera.id] }).then(onChange);
-  openForm({ title: `Delete ${camera.name}`, submitText: "Delete camera", isDestructive: true, submit },
-    "A camera can be deleted once it has no saved footage and no legal hold. Footage that it has not uploaded can then never be read.");
 }
 
 /**

@@ -1,8 +1,11 @@
+import { pollRepeatedly } from "../lib/async.js";
 import { createElement, showToast } from "../lib/dom.js";
 import { formatCount, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { createButton, createPagedRegion, createTable, PAGE_SIZE } from "./elements.js";
-import { createErrorReport, createField, openForm, showSecret } from "./forms.js";
+import { listGroups } from "./camera-groups.js";
+import { awaitKeys, isKeyAwaited, openReissueForm, showStreamKeys } from "./camera-keys.js";
+import { createButton, createPagedRegion, createProgress, createTable, PAGE_SIZE } from "./elements.js";
+import { createErrorReport, createField, openForm } from "./forms.js";
 
 /**
  * @typedef {object} ImportResult
@@ -17,7 +20,7 @@ import { createErrorReport, createField, openForm, showSecret } from "./forms.js
  * @property {string} [interrupted]
  */
 
-const MAX_REISSUED_KEYS = 5000;
+const PROGRESS_INTERVAL_MS = 500;
 
 /**
  * Opens the form that checks a spreadsheet and then imports it.
@@ -29,23 +32,30 @@ export function openImportForm(onChange) {
   let previewDigest = "";
   /** @type {Set<string> | undefined} The names of the cameras that the latest preview adds, or undefined if it failed. */
   let previewedNames;
-  /** @type {Set<string>} The cameras that a request was to add, and whose keys have not arrived. */
-  const awaitedNames = new Set();
+  /** @type {Set<string>} The cameras of this file that a request was to add. */
+  const requestedNames = new Set();
+  const progress = createProgress("added");
   const showPreview = async () => {
     const file = input.files?.[0];
     const result = await requestJSON("POST", "/cameras/import?dry_run=true", file).catch((error) => ({ error }));
     if (file !== input.files?.[0]) return;
     previewDigest = result.preview_digest ?? previewDigest;
     previewedNames = result.added && new Set(result.added.map((/** @type {{name: string}} */ { name }) => name));
-    preview.replaceChildren(...result.error ? [createErrorReport(result.error)] : createPreview(result));
+    preview.replaceChildren(...result.error ? [createErrorReport(result.error)] : createPreview(result, onChange));
     preview.hidden = false;
     submitButton.disabled = Boolean(result.error);
   };
   const importFile = async () => {
-    for (const name of previewedNames ?? []) awaitedNames.add(name);
+    const names = [...previewedNames ?? []];
+    const polling = new AbortController();
+    if (names.length > 0) followProgress(progress, await countCameras(), names.length, polling.signal);
+    for (const name of names) requestedNames.add(name);
+    const stopAwaiting = awaitKeys(names);
     /** @type {ImportResult} */
-    const result = await requestJSON("POST", `/cameras/import?preview_digest=${previewDigest}`, input.files?.[0]);
-    for (const { name } of result.added) awaitedNames.delete(name);
+    const result = await requestJSON("POST", `/cameras/import?preview_digest=${previewDigest}`, input.files?.[0]).catch((error) => {
+      if (error.status >= 400 && error.status < 500) stopAwaiting();
+      throw error;
+    }).finally(() => polling.abort());
     showStreamKeys(result.added);
     if (result.interrupted) throw new Error(result.interrupted);
   };
@@ -53,27 +63,30 @@ export function openImportForm(onChange) {
   const reportFailure = async (/** @type {unknown} */ error) => {
     await showPreview();
     if (!previewedNames) throw new Error(`${formatError(error)} Select Import again to check whether the cameras were added.`);
-    const undeliveredCount = [...awaitedNames].filter((name) => !previewedNames?.has(name)).length;
+    const undeliveredCount = [...requestedNames].filter((name) => isKeyAwaited(name) && !previewedNames?.has(name)).length;
     if (undeliveredCount === 0) throw error;
     throw new Error(`The registry now has ${formatCount(undeliveredCount, "new camera")} of this file whose stream keys did not reach this page. `
-      + "Unless someone else has imported them, reissue the unused keys.");
+      + "Import the rest, or cancel. The Cameras page then offers to reissue only those keys.");
   };
   const submit = () => importFile().catch(reportFailure).finally(onChange);
   const hint = "One row per camera, under the headings “name” and “group”. Cameras that exist keep their keys.";
-  const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit }, createField("CSV file", input, hint), preview);
+  const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit }, createField("CSV file", input, hint), preview, progress.element);
   submitButton.disabled = true;
 
   // Choosing the same file again after correcting it fires no change event unless it is cleared.
   input.onclick = () => {
     input.value = "";
-    awaitedNames.clear();
+    requestedNames.clear();
     submitButton.disabled = preview.hidden = true;
   };
   input.onchange = showPreview;
 }
 
-/** @param {ImportResult} result */
-function createPreview(result) {
+/**
+ * @param {ImportResult} result
+ * @param {() => void} onChange
+ */
+function createPreview(result, onChange) {
   const { added, moved = [], new_groups: newGroups, ignored_columns: ignoredColumns, unused_key_cameras: unusedIds } = result;
   /** @type {{name: string, old_group?: string, group: string}[]} */
   const changes = [...moved, ...added];
@@ -90,63 +103,39 @@ function createPreview(result) {
     newGroups && ` New groups: ${newGroups.join(", ")}.`,
     ignoredColumns && ` Ignored columns: ${ignoredColumns.join(", ")}.`);
   if (!unusedIds) return [summary, changeList.element];
-  return [summary, createButton(`Reissue ${formatCount(unusedIds.length, "unused key")}`, () => openReissueForm(unusedIds)),
-    changeList.element];
+  const reissueKeys = () => openUnusedKeysForm(unusedIds, onChange).catch((error) => showToast(formatError(error)));
+  return [summary, createButton(`Reissue ${formatCount(unusedIds.length, "unused key")}`, reissueKeys), changeList.element];
 }
 
 /**
- * Offers new keys for the cameras that match filters and have never connected.
- * @param {string} filters The query of the list that is shown.
+ * @param {number[]} ids
+ * @param {() => void} onChange
  */
-export async function openUnusedKeysForm(filters) {
-  try {
-    /** @type {{cameras: {id: number, state: string}[]}} */
-    const list = await requestJSON("GET", `/cameras?${filters}`);
-    const cameras = list.cameras.filter(({ state }) => state === "never_connected");
-    if (cameras.length === 0) throw new Error("Keys are reissued for cameras that have never connected, and the list has none.");
-    openReissueForm(cameras.map((camera) => camera.id));
-  } catch (error) {
-    showToast(formatError(error));
-  }
+async function openUnusedKeysForm(ids, onChange) {
+  const unusedIds = new Set(ids);
+  /** @type {{cameras: {id: number, group: string}[]}} */
+  const { cameras } = await requestJSON("GET", "/cameras?state=never_connected,offline");
+  openReissueForm(cameras.filter(({ id }) => unusedIds.has(id)), onChange);
 }
 
-/** @param {number[]} cameraIds */
-function openReissueForm(cameraIds) {
-  let remainingIds = cameraIds;
-  const submit = async () => {
-    /** @type {ImportResult["added"]} */
-    const keys = [];
-    try {
-      for (let offset = 0; offset < remainingIds.length; offset += MAX_REISSUED_KEYS) {
-        const result = await requestJSON("POST", "/cameras/reissue-keys",
-          { cameras: remainingIds.slice(offset, offset + MAX_REISSUED_KEYS) });
-        keys.push(...result.keys);
-        if (result.interrupted) throw new Error(result.interrupted);
-      }
-      if (keys.length === 0) throw new Error("No key was replaced: all of them are now used or revoked.");
-    } finally {
-      // Another attempt must not replace the keys that are shown now.
-      const issuedIds = new Set(keys.map((key) => key.id));
-      remainingIds = remainingIds.filter((id) => !issuedIds.has(id));
-      showStreamKeys(keys);
-    }
+/** Returns the number of cameras in the caller's groups. */
+async function countCameras() {
+  return (await listGroups()).reduce((sum, group) => sum + group.camera_count, 0);
+}
+
+/**
+ * Shows how many of addedCount cameras the registry has gained, until signal aborts. An import is one request, with a commit for each batch.
+ * @param {{element: HTMLElement, show: (doneCount: number, totalCount: number) => void}} progress
+ * @param {number} startCount
+ * @param {number} addedCount
+ * @param {AbortSignal} signal
+ */
+function followProgress(progress, startCount, addedCount, signal) {
+  const poll = async () => {
+    const count = await countCameras();
+    if (!signal.aborted) progress.show(Math.min(Math.max(0, count - startCount), addedCount), addedCount);
   };
-  openForm({ title: `Reissue ${formatCount(cameraIds.length, "key")}`, submitText: "Issue keys", isDestructive: true, submit },
-    "Use this if the keys were lost. Each key that no device has used is replaced, "
-    + "even if it is installed on one that has yet to connect.");
-}
-
-/**
- * Names and groups need no formula escape: the registry refuses those that start like a formula.
- * @param {ImportResult["added"]} keys
- */
-function showStreamKeys(keys) {
-  if (keys.length === 0) return;
-  const rows = [["id", "name", "group", "stream_key"], ...keys.map((key) => [String(key.id), key.name, key.group, key.stream_key])];
-  showSecret({
-    title: `Stream keys of ${formatCount(keys.length, "camera")}`,
-    description: "Download the stream keys now and store the file safely. They are not shown again.",
-    secret: `\uFEFF${rows.map((fields) => fields.map((field) => `"${field.replaceAll("\"", "\"\"")}"`).join(",")).join("\n")}`,
-    fileName: "stream-keys.csv",
-  });
+  progress.show(0, addedCount);
+  signal.addEventListener("abort", () => progress.element.hidden = true);
+  pollRepeatedly(poll, { getIntervalMs: () => PROGRESS_INTERVAL_MS, onError: () => {}, signal });
 }

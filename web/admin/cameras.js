@@ -1,10 +1,13 @@
 import { CAMERA_STATES, describeState, isConnected } from "../console/camera-state.js";
 import { createElement, showToast } from "../lib/dom.js";
 import { formatBytes, formatError } from "../lib/format.js";
-import { requestJSON } from "../lib/request.js";
-import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm,
-  openRotateForm } from "./camera-forms.js";
-import { openImportForm, openUnusedKeysForm } from "./camera-import.js";
+import { requestList } from "../lib/request.js";
+import { openDeleteForm, openMoveForm, openRevokeForm } from "./camera-batches.js";
+import { openAddForm, openDeviceApproval, openEditForm, openFootageApproval, openRotateForm } from "./camera-forms.js";
+import { listGroups } from "./camera-groups.js";
+import { openImportForm } from "./camera-import.js";
+import { createUndeliveredWarning, openReissueForm } from "./camera-keys.js";
+import { createSelection } from "./camera-selection.js";
 import {
   createActions, createBadge, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE,
 } from "./elements.js";
@@ -15,6 +18,7 @@ import { openCameraUploadForm } from "./upload-forms.js";
 /**
  * @typedef {object} Camera
  * @property {number} id
+ * @property {string} revision That of the list from which it is.
  * @property {string} name
  * @property {string} group
  * @property {keyof typeof CAMERA_STATES} state
@@ -86,21 +90,68 @@ export const CAMERA_COLUMNS = {
 /** @param {import("./main.js").PageContext} context */
 export function createCamerasPage({ isAdministrator }) {
   const search = createElement("input", { type: "search", placeholder: "Name or group" });
+  const group = createSelect({ "": "All groups" });
   const filter = createSelect(FILTERS);
   const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
-  const saveFilters = restoreFilters({ search, filter, sort });
-  const formatFilters = () => `${new URLSearchParams({ search: search.value })}&${filter.value}`;
-  const { element, refresh, showFirstPage } = createPagedRegion("camera", async (offset, signal) => {
+  const page = createElement("input", { type: "hidden" });
+  const saveFilters = restoreFilters({ search, group, filter, sort, page });
+  const formatFilters = () => `${new URLSearchParams({ search: search.value, group: group.value })}&${filter.value}`;
+  /** @returns {Promise<Camera[]>} */
+  const listMatches = async () => (await requestList(`/cameras?${formatFilters()}`, "cameras")).cameras;
+  const warning = createUndeliveredWarning();
+  const reissueButton = createButton("Reissue keys", () => listMatches().then(reissueUnusedKeys).catch((error) => showToast(formatError(error))));
+  const selection = createSelection(listMatches, {
+    ...isAdministrator && { Move: (cameras) => openMoveForm(cameras, refreshAfterAction), "Reissue keys": reissueUnusedKeys },
+    Revoke: (cameras) => openRevokeForm(cameras, refreshAfterAction),
+    ...isAdministrator && { Delete: (cameras) => openDeleteForm(cameras, refreshAfterAction) },
+  }, (isEmpty) => reissueButton.hidden = !isEmpty);
+  const columns = {
+    ...CAMERA_COLUMNS,
+    Name: (/** @type {Camera} */ camera) => createElement("div", { className: "selectable" }, selection.createCheckbox(camera), CAMERA_COLUMNS.Name(camera)),
+    "": createCameraActions,
+  };
+  const list = createPagedRegion("camera", async (offset, signal) => {
+    page.value = offset > 0 ? String(offset / PAGE_SIZE + 1) : "";
+    if (list.element.isConnected) saveFilters();
     const query = new URLSearchParams({ sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
     /** @type {{cameras: Camera[], total_count: number}} */
-    const list = await requestJSON("GET", `/cameras?${query}&${formatFilters()}`, undefined, signal);
-    const emptyText = search.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
-    return { table: createTable(list.cameras, emptyText, { ...CAMERA_COLUMNS, "": createCameraActions }), totalCount: list.total_count };
-  });
+    const { cameras, total_count: totalCount } = await requestList(`/cameras?${query}&${formatFilters()}`, "cameras", signal);
+    signal.throwIfAborted();
+    selection.startPage(totalCount);
+    const emptyText = search.value || group.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
+    return { table: createTable(cameras, emptyText, columns), totalCount };
+  }, /^[1-9]\d{0,3}$/.test(page.value) ? (Number(page.value) - 1) * PAGE_SIZE : 0);
   const oninput = () => {
-    saveFilters();
-    showFirstPage();
+    selection.clear();
+    list.showFirstPage();
   };
+  showGroups();
+
+  function refresh() {
+    list.refresh();
+    warning.refresh();
+    showGroups();
+  }
+
+  function refreshAfterAction() {
+    selection.clear();
+    refresh();
+  }
+
+  async function showGroups() {
+    const names = (await listGroups().catch(() => [])).map(({ name }) => name);
+    const selected = group.value;
+    const options = [...new Set([...names, selected])].filter(Boolean).sort((a, b) => a.localeCompare(b, undefined, { numeric: true }));
+    group.replaceChildren(group.options[0], ...options.map((name) => new Option(name, name)));
+    group.value = selected;
+  }
+
+  /** @param {Camera[]} cameras */
+  function reissueUnusedKeys(cameras) {
+    const unused = cameras.filter(({ state }) => state === "never_connected");
+    if (unused.length > 0) openReissueForm(unused, refreshAfterAction);
+    else showToast("Keys are reissued for cameras that have never connected, and the list has none.");
+  }
 
   /**
    * @param {Camera} camera
@@ -115,18 +166,20 @@ export function createCamerasPage({ isAdministrator }) {
       isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
       isAdministrator && createButton("Upload", () => openCameraUploadForm(camera, refresh).catch((error) => showToast(formatError(error)))),
       isAdministrator && createButton("New key", () => openRotateForm(camera, refresh)),
-      !isRevoked && createButton("Revoke", () => openRevokeForm(camera, refresh), "danger"),
-      isRevoked && isAdministrator && createButton("Delete", () => openDeleteForm(camera, refresh), "danger"));
+      !isRevoked && createButton("Revoke", () => openRevokeForm([camera], refresh), "danger"),
+      isRevoked && isAdministrator && createButton("Delete", () => openDeleteForm([camera], refresh), "danger"));
   }
 
   return [
     createHeading("Cameras", "Each camera streams with its own key and belongs to one group.",
       createButton("Refresh", refresh),
-      isAdministrator && createButton("Reissue keys", () => openUnusedKeysForm(formatFilters())),
+      isAdministrator && reissueButton,
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),
       isAdministrator && createButton("Add camera", () => openAddForm(refresh), "primary")),
+    warning.element,
     createElement("div", { className: "row filters", oninput },
-      createField("Search", search), createField("Show", filter), createField("Sort by", sort)),
-    element,
+      createField("Search", search), createField("Group", group), createField("Show", filter), createField("Sort by", sort)),
+    selection.element,
+    list.element,
   ];
 }

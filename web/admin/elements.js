@@ -1,4 +1,4 @@
-import { createElement } from "../lib/dom.js";
+import { createElement, setText } from "../lib/dom.js";
 import { formatCount, formatDateTime, formatError } from "../lib/format.js";
 import { trackFocus } from "./focus.js";
 
@@ -64,9 +64,10 @@ export const PAGE_SIZE = 50;
  * Returns a region that shows one page of a list, and the buttons for the others.
  * @param {string} noun What the list holds, in the singular.
  * @param {(offset: number, signal: AbortSignal) => Promise<{table: Node, totalCount: number}>} loadPage
+ * @param {number} [firstOffset]
  */
-export function createPagedRegion(noun, loadPage) {
-  let offset = 0;
+export function createPagedRegion(noun, loadPage, firstOffset = 0) {
+  let offset = firstOffset;
   const region = createRegion(async (signal) => {
     let page = await loadPage(offset, signal);
     while (offset > 0 && offset >= page.totalCount) {
@@ -79,7 +80,7 @@ export function createPagedRegion(noun, loadPage) {
   /** @param {number} newOffset */
   function showOffset(newOffset) {
     offset = Math.max(0, newOffset);
-    region.refresh();
+    region.refresh().then(() => revealTop(region.element));
   }
 
   /** @param {number} totalCount */
@@ -118,7 +119,7 @@ export function createCursorRegion(buildQuery, loadPage) {
   /** @param {string[]} newCursors */
   function showPage(newCursors) {
     cursors = newCursors;
-    region.refresh();
+    region.refresh().then(() => revealTop(region.element));
   }
 
   function showFirstPage() {
@@ -126,7 +127,32 @@ export function createCursorRegion(buildQuery, loadPage) {
     showPage([""]);
   }
 
-  return { ...region, showFirstPage };
+  return { ...region, showFirstPage, getQuery: () => query };
+}
+
+/**
+ * Scrolls back to the start of a list whose page was replaced, if that is above what is shown.
+ * @param {HTMLElement} list
+ */
+function revealTop(list) {
+  let scroller = list.parentElement;
+  while (scroller && scroller.scrollTop === 0) scroller = scroller.parentElement;
+  if (scroller && list.getBoundingClientRect().top < scroller.getBoundingClientRect().top) list.scrollIntoView();
+}
+
+/**
+ * Returns a progress bar with its figures, which is hidden until show is called.
+ * @param {string} participle What has happened to the counted cameras.
+ */
+export function createProgress(participle) {
+  const [bar, text] = [createElement("progress"), createElement("span", { role: "status" })];
+  const element = createElement("label", { className: "inline", hidden: true }, bar, text);
+  /** @type {(doneCount: number, totalCount: number) => void} */
+  const show = (doneCount, totalCount) => {
+    [bar.max, bar.value, element.hidden] = [totalCount, doneCount, false];
+    setText(text, `${doneCount.toLocaleString()} of ${formatCount(totalCount, "camera")} ${participle}`);
+  };
+  return { element, show };
 }
 
 /**

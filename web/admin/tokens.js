@@ -1,5 +1,5 @@
 import { createElement } from "../lib/dom.js";
-import { requestJSON } from "../lib/request.js";
+import { requestChange, requestJSON, requestList } from "../lib/request.js";
 import { createFuturePreview, createTimeInput, parseFutureInput, TIME_ZONE } from "../lib/typed-time.js";
 import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
 import { createField, openForm, showSecret } from "./forms.js";
@@ -7,14 +7,14 @@ import { ACCOUNT_COLUMNS, createGrantFields } from "./grants.js";
 
 /**
  * @typedef {import("./grants.js").Grant
- *   & {name: string, created_by: string, created_at: string, expires_at?: string, expired?: boolean}} Token
+ *   & {name: string, created_by: string, created_at: string, expires_at?: string, expired?: boolean, revision: string}} Token
  */
 
 /** @param {import("./main.js").PageContext} context */
 export function createTokensPage({ session }) {
   const { element, refresh } = createRegion(async (signal) => {
     /** @type {{tokens: Token[]}} */
-    const { tokens } = await requestJSON("GET", "/tokens", undefined, signal);
+    const { tokens } = await requestList("/tokens", "tokens", signal);
     return [createTable(tokens, "No API tokens.", {
       ...ACCOUNT_COLUMNS,
       Created: (token) => createTime(token.created_at),
@@ -57,7 +57,7 @@ function openCreateForm(groups, onChange) {
  * @param {() => void} onChange
  */
 function openRevokeForm(token, onChange) {
-  const submit = () => requestJSON("DELETE", `/tokens/${encodeURIComponent(token.name)}`).then(onChange);
+  const submit = () => requestChange("DELETE", `/tokens/${encodeURIComponent(token.name)}`, undefined, token.revision).finally(onChange);
   openForm({ title: `Revoke ${token.name}`, submitText: "Revoke token", isDestructive: true, submit },
     "Programs that use this token lose access at once.");
 }

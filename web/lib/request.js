@@ -142,19 +142,19 @@ function getMarkPenalty(response) {
  * @param {string} path The part after /api/v1, with any query.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {AbortSignal} [signal]
- * @param {{isIdempotent?: boolean, accept?: string, seeksQuorum?: boolean}} [options] accept applies to GET. Unless seeksQuorum
- *   is true, a successful answer is used even if it is marked.
+ * @param {{isIdempotent?: boolean, accept?: string, seeksQuorum?: boolean, baseRevision?: string}} [options] accept applies to GET. Unless
+ *   seeksQuorum is true, a successful answer is used even if it is marked. A change fails if its object was changed after baseRevision.
  * @returns {Promise<Response>}
  */
 export async function sendRequest(method, path, body, signal, options = {}) {
   const isRead = method === "GET";
-  const { isIdempotent = isRead, accept = "*/*", seeksQuorum = !isRead || !isAlertStreamMarked } = options;
+  const { isIdempotent = isRead, accept = "*/*", seeksQuorum = !isRead || !isAlertStreamMarked, baseRevision } = options;
   if (!isRead && !isIdempotent) await selectNode(signal);
   const sentToken = token;
   const encodedBody = body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" });
   const getPenalty = (/** @type {Response} */ response) => (response.ok && !seeksQuorum ? 0 : getMarkPenalty(response));
   // A change names the last known revision, so that a node that reads it late undoes no later change.
-  for (let attemptCount = 1, sentRevision = revision; ; attemptCount++) {
+  for (let attemptCount = 1, sentRevision = baseRevision ?? revision; ; attemptCount++) {
     const sentAt = readClock();
     const headers = { Accept: isRead ? accept : `application/json; revision=${sentRevision}`, ...sentToken && { Authorization: `Bearer ${sentToken}` } };
     const { address, result: response } = await raceAddresses(
@@ -170,6 +170,7 @@ export async function sendRequest(method, path, body, signal, options = {}) {
     if (response.ok) return response;
     if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
     const error = await readError(response);
+    if (error.isSuperseded && baseRevision) throw createOutdatedError();
     // A prompt refusal means only that the page did not know of an earlier change.
     if (!error.isSuperseded || attemptCount === MAX_CHANGE_ATTEMPTS || readClock() - sentAt > MAX_REPEATED_CHANGE_AGE_MS) throw error;
     // A node synchronizes before this refusal, so its revision is current even if the answer is marked.
@@ -208,13 +209,55 @@ export async function selectOtherNode(silentAddress, signal) {
  * @returns {Promise<any>}
  */
 export async function requestJSON(method, path, body, signal) {
+  return (await exchangeJSON(method, path, body, signal)).result;
+}
+
+/**
+ * Returns the entries of a list, each with the revision of the state that it shows, for requestChange.
+ * @param {string} path
+ * @param {string} field The name of the answer's array.
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<any>}
+ */
+export async function requestList(path, field, signal) {
+  const { result, response } = await exchangeJSON("GET", path, undefined, signal);
+  for (const entry of result[field]) entry.revision = response.headers.get(REVISION_HEADER) ?? "0";
+  return result;
+}
+
+/**
+ * Like requestJSON, for a change of an entry of requestList. It fails if someone has changed that since.
+ * @param {string} method
+ * @param {string} path
+ * @param {object | undefined} body
+ * @param {string} baseRevision
+ */
+export async function requestChange(method, path, body, baseRevision) {
+  return (await exchangeJSON(method, path, body, undefined, baseRevision)).result;
+}
+
+export function createOutdatedError() {
+  const message = "The request was refused: an entry was changed or replaced since this list was loaded. Check the list, and try again from there.";
+  return new RequestError(409, { code: "conflict", message, superseded: true });
+}
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @param {AbortSignal} [signal]
+ * @param {string} [baseRevision]
+ * @returns {Promise<{result: any, response: Response}>}
+ */
+async function exchangeJSON(method, path, body, signal, baseRevision) {
   // This timeout also covers a node that stops in the middle of the body.
   const timeout = AbortSignal.timeout(2 * (method === "GET" ? READ_OPTIONS : WRITE_OPTIONS).timeoutMs);
-  const response = await sendRequest(method, path, body, AbortSignal.any([timeout, signal ?? timeout]));
-  if (response.status === 204) return undefined;
-  return response.json().catch(() => {
+  const response = await sendRequest(method, path, body, AbortSignal.any([timeout, signal ?? timeout]), { baseRevision });
+  if (response.status === 204) return { result: undefined, response };
+  const result = await response.json().catch(() => {
     throw new RequestError(0, { message: "The server's answer was interrupted." });
   });
+  return { result, response };
 }
 
 /**
