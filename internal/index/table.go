@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -52,6 +53,11 @@ type TableConfig[Key comparable, Value any] struct {
 type Table[Key comparable, Value any] struct {
 	*Stream
 	config TableConfig[Key, Value]
+
+	// lastBatch spares the encoding for the second and third receiver, whose cursors are usually equal.
+	lastBatchMutex sync.Mutex // Taken before mutex.
+	lastBatch      Batch
+	lastBatchAt    time.Time
 
 	mutex   sync.RWMutex // Taken before the Stream's.
 	origin  Origin
@@ -165,6 +171,11 @@ func (s *tableStore[Key, Value]) ReadCursors(origins []Origin) (Cursors, error) 
 }
 
 func (s *tableStore[Key, Value]) ReadBatch(origin Origin, start uint64) (Batch, error) {
+	s.lastBatchMutex.Lock()
+	defer s.lastBatchMutex.Unlock()
+	if last := s.lastBatch; last.Origin == origin && last.Start == start && last.End > start && time.Since(s.lastBatchAt) < pushInterval {
+		return last, nil
+	}
 	s.mutex.RLock()
 	changes, end := s.changes.ListChanges(origin, start, entriesPerBatch)
 	entries := make([]numberedEntry[Key, Value], len(changes))
@@ -173,7 +184,11 @@ func (s *tableStore[Key, Value]) ReadBatch(origin Origin, start uint64) (Batch, 
 	}
 	s.mutex.RUnlock()
 	data, err := cbor.Marshal(entries)
-	return Batch{Origin: origin, Start: start, End: end, Data: data}, err
+	if err != nil {
+		return Batch{}, err
+	}
+	s.lastBatch, s.lastBatchAt = Batch{Origin: origin, Start: start, End: end, Data: data}, time.Now()
+	return s.lastBatch, nil
 }
 
 func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
