@@ -27,7 +27,7 @@ const (
 // runWriter keeps one lane to p connected until ctx ends.
 func (m *Mesh) runWriter(ctx context.Context, p *peer, l lane) {
 	incompatibility := rate.Sometimes{Interval: time.Minute}
-	maxInterval := maxRedialInterval
+	maxInterval, wasContacted := maxRedialInterval, false
 	if l == laneControl {
 		maxInterval = maxControlRedialInterval
 	}
@@ -42,12 +42,19 @@ func (m *Mesh) runWriter(ctx context.Context, p *peer, l lane) {
 		if time.Since(startedAt) >= maxInterval {
 			interval = minRedialInterval
 		}
-		if wait.Sleep(ctx, minRedialInterval) != nil {
+		// A contact ends the wait at once, but not twice in a row, so that two broken lanes cannot wake each other in a loop.
+		var delay time.Duration
+		if wasContacted {
+			delay = minRedialInterval
+		}
+		if wait.Sleep(ctx, delay) != nil || ctx.Err() != nil {
 			return
 		}
+		wasContacted = false
 		select {
-		case <-time.After(interval - minRedialInterval):
+		case <-time.After(interval - delay):
 		case <-p.contacted[l]:
+			wasContacted = true
 		case <-ctx.Done():
 		}
 	}

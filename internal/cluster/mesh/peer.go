@@ -25,7 +25,7 @@ type peer struct {
 	idleTicks atomic.Int32
 	// contacted ends the backoff of each lane's writer when the peer connects.
 	contacted [laneCount]chan struct{}
-	// needsEarlyHeartbeat lets a link that is connecting complete its first round trip without waiting for ticks.
+	// needsEarlyHeartbeat lets a new connection complete its first round trip without waiting for ticks.
 	needsEarlyHeartbeat atomic.Bool
 	// clock repeats that of detector, for readers that take no lock.
 	clock  atomic.Pointer[peerClock]
@@ -82,7 +82,7 @@ func (p *peer) setOutbound(l lane, output *queueOutput) {
 	if output == nil && wasAccepting {
 		p.disconnects++
 		p.connectingTicks = 0
-	} else if l == laneControl && p.connectingTicks > 0 {
+	} else if output != nil && l == laneControl {
 		p.needsEarlyHeartbeat.Store(true)
 	}
 	p.mutex.Unlock()
@@ -109,7 +109,7 @@ func (p *peer) countDisconnect() {
 func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.connectingTicks > 0 && p.detector.clock == nil {
+	if p.detector.clock == nil || p.detector.member.Process != process {
 		p.needsEarlyHeartbeat.Store(true)
 	}
 	wasNeededByPeer := p.isNeededByPeer
