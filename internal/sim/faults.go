@@ -49,7 +49,7 @@ func (r *localRun) runFault(ctx context.Context, action plan.Action) error {
 			return err
 		}
 		group.Go(func() error {
-			if r.waitForFaultEnd(ctx, getFaultEnd(action, start)) {
+			if r.waitWithinDrain(ctx, getFaultEnd(action, start)) {
 				heal()
 			}
 			return nil
@@ -68,8 +68,8 @@ func getFaultEnd(action plan.Action, start media.Instant) media.Instant {
 	return start.Add(action.Duration.Duration())
 }
 
-// waitForFaultEnd returns false for a fault that would outlast the drain, which is permanent, and if ctx ends.
-func (r *run) waitForFaultEnd(ctx context.Context, end media.Instant) bool {
+// waitWithinDrain sleeps until end. It returns false if ctx ends, and at once if end is after the drain. A fault with such an end is permanent.
+func (r *run) waitWithinDrain(ctx context.Context, end media.Instant) bool {
 	return end <= r.plan.DrainEnd && r.clock.waitUntil(ctx, end)
 }
 
@@ -100,7 +100,7 @@ func (r *localRun) runNodeFault(ctx context.Context, n *localNode, action plan.A
 			r.emulator.SetNodeAvailable(n.index, false)
 		}
 	}
-	if !r.waitForFaultEnd(ctx, end) {
+	if !r.waitWithinDrain(ctx, end) {
 		return nil
 	}
 	if err := n.endFault(action, faultIndex, end); err != nil {

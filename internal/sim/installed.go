@@ -158,7 +158,7 @@ func (r installedRun) prepareWorkload(ctx context.Context, group string, start t
 		groups = append(groups, r.onDemandGroup)
 	}
 	for _, name := range groups {
-		if err := r.api.SetRetention(ctx, name, retention); err != nil {
+		if err := retryRequest(ctx, func(ctx context.Context) error { return r.api.SetRetention(ctx, name, retention) }); err != nil {
 			return fmt.Errorf("set the retention of group %q: %w", name, err)
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	replayIdleTimeout = 30 * time.Second
 	// finalReplayMargin widens the final replay, so that it finds frames with a wrong capture time.
 	finalReplayMargin = time.Hour
+	replayRepeatDelay = time.Second
 	// minReplayWorkerCount hides the round trips of short replays.
 	minReplayWorkerCount = 8
 )
@@ -33,11 +34,25 @@ func (r *run) runReplayEvent(ctx context.Context, action plan.Action, replays []
 				return err
 			}
 			defer api.Close()
-			r.readReplay(ctx, api, r.history.Cameras[index].ID, replays[i])
+			r.readUploadedReplay(ctx, api, r.history.Cameras[index].ID, replays[i])
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// readUploadedReplay reads again, as the console does, while the camera has uploaded nothing of the range. The first
+// read makes the cluster request the footage. replay gets the last read that the cluster answered.
+func (r *run) readUploadedReplay(ctx context.Context, api *client.Client, camera media.CameraID, replay *history.Replay) {
+	request := *replay
+	r.readReplay(ctx, api, camera, replay)
+	isNotUploaded := func(gap history.ReplayedGap) bool { return gap.Reason == history.StateNotUploaded }
+	for len(replay.Frames) == 0 && slices.ContainsFunc(replay.Gaps, isNotUploaded) && r.waitWithinDrain(ctx, r.clock.now().Add(replayRepeatDelay)) {
+		next := request
+		if r.readReplay(ctx, api, camera, &next); next.Error == "" {
+			*replay = next
+		}
+	}
 }
 
 // addReplayRecords adds the history's records for a replay event.

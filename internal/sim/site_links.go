@@ -88,7 +88,7 @@ func (r *localRun) runSiteLinkEvent(ctx context.Context, action plan.Action) (er
 		r.history.LinkFaults = append(r.history.LinkFaults, &history.LinkFault{Sites: [2]int(action.Sites), Start: start, End: end})
 	})
 	r.printProgress("%s of sites %v at %.1f s", action.Type, action.Sites, start.Sub(r.plan.Measured.Start).Seconds())
-	if r.waitForFaultEnd(ctx, end) {
+	if r.waitWithinDrain(ctx, end) {
 		heal()
 		links.changeEvents(func() {
 			links.activeEvents = slices.DeleteFunc(links.activeEvents, func(event *scenario.Event) bool { return event == &action.Event })

@@ -51,7 +51,8 @@ func (r *localRun) measureSiteTraffic(ctx context.Context) {
 		meter.sitesByAddress[n.Address] = n.record.Site
 	}
 	startBytes, err := meter.readTotalBytes()
-	for endBytes := startBytes; err == nil; {
+	for err == nil {
+		var endBytes int64
 		isLast := !r.clock.waitUntil(ctx, r.clock.now().Add(trafficInterval))
 		if endBytes, err = meter.readTotalBytes(); err == nil && isLast {
 			r.history.SiteTrafficBytes = new(endBytes - startBytes)

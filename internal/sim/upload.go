@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,11 +14,13 @@ import (
 	"example.com/fieldcam/internal/sim/bound"
 	"example.com/fieldcam/internal/sim/history"
 	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
 	// onDemandGroupName follows the name of the run's other group, if that has one.
 	onDemandGroupName = "on-demand"
+	maxAttemptCount   = 8
 	retryDelay        = 250 * time.Millisecond
 )
 
@@ -26,12 +29,25 @@ func (r *run) hasOnDemandCameras() bool {
 }
 
 func (r *run) setUploadPolicy(ctx context.Context, policy client.UploadPolicy) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	if err := r.api.SetGroupUpload(ctx, r.onDemandGroup, client.UploadSettings{Policy: policy}); err != nil {
+	err := retryRequest(ctx, func(ctx context.Context) error {
+		return r.api.SetGroupUpload(ctx, r.onDemandGroup, client.UploadSettings{Policy: policy})
+	})
+	if err != nil {
 		return fmt.Errorf("set the upload policy of group %q to %s: %w", r.onDemandGroup, policy, err)
 	}
 	return nil
+}
+
+// retryRequest repeats an idempotent request that fails. All shares of a run make the same requests at once, which may conflict.
+func retryRequest(ctx context.Context, send func(context.Context) error) (err error) {
+	for range maxAttemptCount {
+		attempt, cancel := context.WithTimeout(ctx, requestTimeout)
+		err = send(attempt)
+		if cancel(); err == nil || wait.Sleep(ctx, rand.N(2*retryDelay)) != nil {
+			break
+		}
+	}
+	return err
 }
 
 // endOnDemandPolicy makes the on_demand cameras upload their spools from the start of the drain. It retries during faults.

@@ -191,3 +191,34 @@ func TestAlertIsLostIfAConsoleOfAnotherShareLacksIt(t *testing.T) {
 	totals.Merge(consoleShare.computeTotals())
 	assert.Equal(t, 1, totals.Summarize().Violations[report.AlertLost])
 }
+
+func TestIdleRateLeavesOutWarmupViewersAndAlerts(t *testing.T) {
+	f := newFixture()
+	f.device.MeteredBytes = []int32{9000, 250, 250, 500, 500, 9000, 9000, 9000, 9000, 9000, 9000}
+	assert.Nil(t, f.evaluate().Uplink.IdleKbps)
+	f.subscription.Start = 5500 * millisecond
+	assert.Equal(t, new(3.0), f.evaluate().Uplink.IdleKbps)
+	f.Alerts = []*history.Alert{{Camera: 1, Pressed: 3 * second}}
+	assert.Equal(t, new(2.0), f.evaluate().Uplink.IdleKbps)
+}
+
+func TestFootageRequestCompletesOnlyWithEveryFrame(t *testing.T) {
+	f := newFixture()
+	request := &history.FootageRequest{Requested: 8 * second, Completed: 11 * second, Bound: 2 * time.Second, Replay: history.Replay{
+		Range: media.TimeRange{Start: f.Origin.Add(time.Second), End: f.Origin.Add(3 * time.Second)}, Frames: f.camera.FinalReplay.Frames[10:30],
+	}}
+	f.camera.FootageRequests = []*history.FootageRequest{request}
+	assert.Equal(t, report.Request{CompleteMs: newConstant(3000), BoundRatio: new(1.5)}, f.evaluate().Request)
+	request.Replay.Frames = request.Replay.Frames[:19]
+	assert.Equal(t, report.Request{CompleteMs: newConstant(12_000), BoundRatio: new(6.0)}, f.evaluate().Request)
+}
+
+func TestTimelineOfAnInstalledClusterIsJudgedBySites(t *testing.T) {
+	f := newFixture()
+	f.addTimeline(history.StateUnavailable)
+	f.LacksHoldings, f.camera.Holdings, f.Nodes = true, nil, append(f.Nodes, &history.Node{Site: 2})
+	f.addFault("node_pause", 2, 3)
+	assert.Equal(t, 1, f.evaluate().Violations[report.FalseGapState])
+	f.addFault("node_pause", 1)
+	assert.Zero(t, f.evaluate().Violations[report.FalseGapState])
+}

@@ -9,8 +9,12 @@ import (
 	"strings"
 )
 
-// listedSubsystemCount is the number of each period's busiest subsystems that get a row.
-const listedSubsystemCount = 10
+// listedSubsystemCount is the number of each period's busiest subsystems that get a row. listedPeakCount more are those that are
+// busiest on any one node, such as an index node.
+const (
+	listedSubsystemCount = 10
+	listedPeakCount      = 5
+)
 
 // markdownTable buffers the rows of tables.
 type markdownTable struct{ strings.Builder }
@@ -105,18 +109,18 @@ func (r *Report) addNodeTable(table *markdownTable) {
 	}
 }
 
-// listBusiestSubsystems returns those that are among the busiest in any period, the busiest overall first.
+// listBusiestSubsystems returns those that are among the busiest in any period, the busiest first.
 func listBusiestSubsystems(periodsByName map[string][]NodePeriod) []string {
 	listed := map[string]float64{}
 	for _, periods := range periodsByName {
-		totals := map[string]float64{}
+		totals, peaks := map[string]float64{}, map[string]float64{}
 		for _, period := range periods {
 			for subsystem, cores := range period.Subsystems {
-				totals[subsystem] += cores
+				totals[subsystem], peaks[subsystem] = totals[subsystem]+cores, max(peaks[subsystem], cores)
 			}
 		}
-		for _, subsystem := range sortKeysByValue(totals)[:min(len(totals), listedSubsystemCount)] {
-			listed[subsystem] += totals[subsystem]
+		for _, subsystem := range slices.Concat(sortKeysByValue(totals)[:min(len(totals), listedSubsystemCount)], sortKeysByValue(peaks)[:min(len(peaks), listedPeakCount)]) {
+			listed[subsystem] = max(listed[subsystem], totals[subsystem])
 		}
 	}
 	return sortKeysByValue(listed)
