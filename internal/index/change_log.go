@@ -121,6 +121,7 @@ func (l *ChangeLog[Key]) ListChanges(origin Origin, start uint64, limit int) (ch
 		return nil, 0
 	}
 	first, _ := slices.BinarySearchFunc(log.changes, start, func(change Change[Key], number uint64) int { return cmp.Compare(change.Number, number) })
+	changes = make([]Change[Key], 0, min(limit, len(log.changes)-first))
 	for _, change := range log.changes[first:] {
 		if l.latest[change.Key] != (changeID{origin, change.Number}) {
 			continue

@@ -78,7 +78,7 @@ func NewTable[Key comparable, Value any](service *Service, config TableConfig[Ke
 func (t *Table[Key, Value]) PutEntries(entries ...Entry[Key, Value]) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var stored []Entry[Key, Value]
+	stored := make([]Entry[Key, Value], 0, len(entries))
 	for _, entry := range entries {
 		if value, exists := t.values[entry.Key]; !exists || t.config.Supersedes(entry.Value, value) {
 			t.storeValue(t.origin, t.changes.GetCursor(t.origin), entry.Key, entry.Value)
@@ -205,7 +205,7 @@ func (s *tableStore[Key, Value]) ApplyBatch(batch Batch) error {
 	if batch.Start > t.changes.GetCursor(batch.Origin) {
 		return nil
 	}
-	var stored []Entry[Key, Value]
+	stored := make([]Entry[Key, Value], 0, len(entries))
 	for _, entry := range entries {
 		if entry.Number >= t.changes.GetCursor(batch.Origin) && t.isLatest(batch.Origin, entry) {
 			t.storeValue(batch.Origin, entry.Number, entry.Key, entry.Value)

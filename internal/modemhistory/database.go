@@ -144,8 +144,14 @@ func (d *database) runOperation(operation func(*pebble.DB) error) error {
 	return operation(d.pebble)
 }
 
-// mergeRows stores each of rows whose version is higher than the stored one, and deletes deletedKeys.
-func (d *database) mergeRows(rows []row, deletedKeys ...[]byte) error {
+// mergeRows stores each of rows whose version is higher than the stored one.
+func (d *database) mergeRows(rows []row) error {
+	return d.writeRows(rows, nil, 0)
+}
+
+// writeRows is mergeRows, and deletes deletedKeys. It reads no stored version while the open count is newestAtOpenCount, for which the
+// caller knows that rows are the newest. Those reads take most of the time of a merge.
+func (d *database) writeRows(rows []row, deletedKeys [][]byte, newestAtOpenCount uint64) error {
 	return d.runOperation(func(db *pebble.DB) error {
 		d.mergeMutex.Lock()
 		defer d.mergeMutex.Unlock()
@@ -153,13 +159,14 @@ func (d *database) mergeRows(rows []row, deletedKeys ...[]byte) error {
 		writes := db.NewBatch()
 		defer writes.Close()
 		for _, r := range rows {
-			version, err := pebblemonitor.ReadInteger(db, r.Key)
-			if err != nil {
-				return err
+			if newestAtOpenCount != d.openCount.Load() {
+				if version, err := pebblemonitor.ReadInteger(db, r.Key); err != nil {
+					return err
+				} else if r.Version <= version {
+					continue
+				}
 			}
-			if r.Version > version {
-				_ = writes.Set(r.Key, append(binary.BigEndian.AppendUint64(nil, r.Version), r.Body...), nil)
-			}
+			_ = writes.Set(r.Key, append(binary.BigEndian.AppendUint64(nil, r.Version), r.Body...), nil)
 		}
 		for _, key := range deletedKeys {
 			_ = writes.Delete(key, nil)

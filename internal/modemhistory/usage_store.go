@@ -130,6 +130,7 @@ func (s *usageStore) saveChanges() error {
 }
 
 func (s *usageStore) writeKeys(keys []usageKey, isDeletion bool) error {
+	loadedOpenCount := s.loadedOpenCount.Load() // From then on the table has the newest version of every row.
 	var rows []row
 	var deletedKeys [][]byte
 	for _, key := range keys {
@@ -140,7 +141,7 @@ func (s *usageStore) writeKeys(keys []usageKey, isDeletion bool) error {
 			deletedKeys = append(deletedKeys, key.encode())
 		}
 	}
-	return s.database.mergeRows(rows, deletedKeys...)
+	return s.database.writeRows(rows, deletedKeys, loadedOpenCount)
 }
 
 // ensureLoaded merges the rows of a newly opened database into the table, and has it written again, since it may have lost some.
