@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"example.com/fieldcam/client/apierror"
@@ -139,6 +140,9 @@ func (s *Service) commitSettings(ctx context.Context, schema control.Schema[Sett
 	if settings == (Settings{}) {
 		op = schema.DeleteOp(name)
 	}
-	_, err := s.config.Store.Commit(ctx, op)
-	return err
+	for { // The operations that ctx adds to the commit can conflict.
+		if _, err := s.config.Store.Commit(ctx, op); !errors.Is(err, control.ErrConflict) {
+			return err
+		}
+	}
 }

@@ -113,7 +113,7 @@ var routeCases = []struct {
 	{"GET /debug/pprof/{profile}", "", administrator, 200, 403},
 	{"PUT /api/v1/nodes/{node}/draining", ` {"draining":false}`, administrator, 204, 403},
 	{"PUT /api/v1/failure-domains/{domain}/draining", ` {"draining":false}`, administrator, 404, 403}, // No node declares a domain.
-	{"DELETE /api/v1/nodes/{node}", "", administrator, 409, 403}, // The node is not drained.
+	{"DELETE /api/v1/nodes/{node}", "", administrator, 409, 403},                                      // The node is not drained.
 }
 
 func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {

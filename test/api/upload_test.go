@@ -2,8 +2,10 @@ package api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,7 +57,9 @@ func TestOnDemandCameraUploadsWhatIsRequested(t *testing.T) {
 	stopAgent := startAgent(t, camera.StreamKey, spoolDirectory)
 	periods := f.waitForDeferredPeriods(t, camera.ID, 6)
 	untouched, direct, replayed, exported, held, offline := periods[0], periods[1], periods[2], periods[3], periods[4], periods[5]
-	formatFlags := func(period client.TimeRange) string { return fmt.Sprintf(" 214 --start %s --end %s", period.Start, period.End) }
+	formatFlags := func(period client.TimeRange) string {
+		return fmt.Sprintf(" 214 --start %s --end %s", period.Start, period.End)
+	}
 
 	assert.Contains(t, w.runCommand("footage request --wait"+formatFlags(direct)), "complete")
 	assert.Equal(t, []string{"saved"}, f.listStates(t, camera.ID, direct))
@@ -86,6 +90,22 @@ func TestOnDemandCameraUploadsWhatIsRequested(t *testing.T) {
 	assert.NotContains(t, f.listStates(t, camera.ID, untouched), "saved")
 	w.runCommand("upload override 214 --policy continuous")
 	f.waitUntilSaved(t, camera.ID, untouched)
+}
+
+func TestConcurrentUploadSettingsConflictOnlyAsSuperseded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.addPatrolCamera(t, "214")
+	var group sync.WaitGroup
+	for index := range 30 {
+		apiClient := f.newClient(t, index%3, f.Administrator.APIToken)
+		group.Go(func() {
+			err := apiClient.SetGroupUpload(t.Context(), "patrol", client.UploadSettings{Policy: client.UploadOnDemand})
+			refusal, isRefusal := errors.AsType[*apierror.Error](err)
+			assert.True(t, err == nil || isRefusal && refusal.Superseded, "%v", err)
+		})
+	}
+	group.Wait()
 }
 
 func TestFootageRequestsFollowTheRole(t *testing.T) {
