@@ -38,6 +38,8 @@ Its cleanup now stops the mesh first.
 | "every display size shows whole marks…" | In the product: on a wall of 16 at 3840×2160, "degraded" together with "low quality" cut the name. The failed run did not record its marks. | On a tile of that width the label goes below the header. The test always measures that widest header. |
 | "a stalled link raises a feed's delay…" | The delay from its stall could decay before its last step. | It stalls the link again, so it no longer shows that the first delay outlasts the switch. |
 | "a search names the cameras whose positions await upload…" | A search does not report a backlog of the last 5 s, so in a fast run it read as complete before the upload. This was deduced from the code. | It first waits until the period is that old. |
+| "a replay leaves a node that stops in the middle of a response" | It listened for the second request only after the first was aborted. A paused replay makes one, which could be over by then. This was deduced from the code. | The page records the response. |
+| Tests with a mocked fleet | Playwright's routing of WebSockets throws in the page if the mock sends just after the page has closed the socket. | The mock replaces the socket inside the page. |
 | Found by reading | Keys were pressed before the console had bound them, `page.url()` was read directly after `history.replaceState`, an address was typed before the map's settings had loaded, and a repeated click discarded each slow answer. | Each waits for its condition, or reads the document itself. |
 
 ## Failures that remain on a starved machine
@@ -49,5 +51,3 @@ failed 4 of 8 runs. Its timeout and its 2,000 events are unchanged.
 `TestMinorityOfTwoNodes` failed once at a load average of 150, and the message was not kept. Its majority has no spare node, so 250 ms
 of silence marks an answer as without a quorum, and a client takes a marked answer if the last node needs more than 1 s. An attempt to
 reproduce it at that load failed earlier, because the five nodes never became ready.
-| "a replay leaves a node that stops in the middle of a response" | It listened for the second request only after the first was aborted. A paused replay makes one, which could be over by then. This was deduced from the code. | The page records the response. |
-| Tests with a mocked fleet | Playwright's routing of WebSockets throws in the page if the mock sends just after the page has closed the socket. | The mock replaces the socket inside the page. |
