@@ -116,7 +116,9 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	if p.isNeededByPeer = received.NeedsLink; p.isNeededByPeer {
 		p.peerIdleTicks = 0
 	}
-	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received)
+	wasLate := p.detector.silentTicks > lateAfterTicks
+	// Among many nodes, some peer's lists change all the time. Those of a link on demand decide no takeover, and wait for the tick.
+	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received) && (p.role.isPermanent || wasLate)
 	p.clock.Store(p.detector.clock)
 	p.wentSilent = p.wentSilent && p.detector.silentTicks > 0
 	return hasChanged || wasNeededByPeer != p.isNeededByPeer

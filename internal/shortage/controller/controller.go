@@ -17,15 +17,17 @@ const Interval = 200 * time.Millisecond
 // Controller decides the rate limits of one node's cameras.
 type Controller struct {
 	viewpoint
-	congestion  map[NodeID]Congestion
-	isDelegate  bool
-	outside     outsideState
-	scopes      map[Scope]*scopeState
-	cells       *cells
-	reports     map[NodeID]*report
-	sentLimits  map[media.CameraID]wire.RateLimit
-	updatedAt   media.Instant
-	updateCount int
+	congestion map[NodeID]Congestion
+	isDelegate bool
+	outside    outsideState
+	scopes     map[Scope]*scopeState
+	cells      *cells
+	reports    map[NodeID]*report
+	// viewerCounts has, for each node, its latest report that had any.
+	viewerCounts map[NodeID]*report
+	sentLimits   map[media.CameraID]wire.RateLimit
+	updatedAt    media.Instant
+	updateCount  int
 }
 
 // Effects is the result of an update.
@@ -60,7 +62,8 @@ func (s Shortage) IsOnNode(node NodeID) bool {
 func New(now media.Instant, self NodeID) *Controller {
 	return &Controller{
 		viewpoint: viewpoint{self: self}, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now,
-		outside: outsideState{reports: map[SubclusterID]*report{}, viewerCounts: map[SubclusterID]*report{}},
+		viewerCounts: map[NodeID]*report{},
+		outside:      outsideState{reports: map[SubclusterID]*report{}, viewerCounts: map[SubclusterID]*report{}},
 	}
 }
 
@@ -70,10 +73,11 @@ func (c *Controller) Update(
 	now media.Instant, clusterTime media.Timestamp, shardWait time.Duration, cameras []Camera, feeds []Feed,
 ) (effects Effects) {
 	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
+	maps.DeleteFunc(c.viewerCounts, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > viewerCountLifetime })
 	c.outside.expireReports(now)
 	c.collectEvidence(shardWait, cameras, feeds)
 	own := c.buildReport(now, cameras, feeds)
-	if c.reports[c.self] = own; len(own.Summaries)+len(own.ViewerCounts) > 0 {
+	if c.storeReport(c.self, own); len(own.Summaries)+len(own.ViewerCounts) > 0 {
 		effects.addMessage(own)
 	}
 	c.updateScopes(now)
@@ -103,7 +107,11 @@ func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp,
 		effects.addMessage(reports)
 	}
 	c.addLocalCells(now, reports)
-	c.cells.updateLimits(now, c.rankWatchedCameras())
+	var ranks map[media.CameraID]float64
+	if len(c.cells.zones) > 0 { // A new zone starts with a trial, which needs no ranks.
+		ranks = c.rankWatchedCameras()
+	}
+	c.cells.updateLimits(now, ranks)
 }
 
 // ListShortages returns the scopes that have limits, on any node, widest first.

@@ -27,7 +27,11 @@ func (c *Controller) selectDueLimits(cameras []Camera) map[media.CameraID]wire.R
 	if len(scopes)+len(c.cells.limits)+len(c.sentLimits) == 0 {
 		return nil
 	}
-	ranks, previous := c.rankWatchedCameras(), c.sentLimits
+	var ranks map[media.CameraID]float64
+	if slices.ContainsFunc(scopes, func(scope Scope) bool { return c.scopes[scope].lowRateShare > 0 }) {
+		ranks = c.rankWatchedCameras()
+	}
+	previous := c.sentLimits
 	due := map[media.CameraID]wire.RateLimit{}
 	c.sentLimits = make(map[media.CameraID]wire.RateLimit, len(previous))
 	for index := range cameras {
@@ -82,7 +86,7 @@ func (c *Controller) findExemptPaths(scope Scope, camera *Camera) (mask uint8) {
 
 // rankWatchedCameras gives each camera with a viewer a rank in [0, 1), the least watched first.
 func (c *Controller) rankWatchedCameras() map[media.CameraID]float64 {
-	counts := sumViewerCounts(slices.AppendSeq(slices.Collect(maps.Values(c.reports)), maps.Values(c.outside.viewerCounts)))
+	counts := sumViewerCounts(slices.AppendSeq(slices.Collect(maps.Values(c.viewerCounts)), maps.Values(c.outside.viewerCounts)))
 	ranks := make(map[media.CameraID]float64, len(counts))
 	compareCounts := func(a, b media.CameraID) int { return cmp.Or(cmp.Compare(counts[a], counts[b]), cmp.Compare(a, b)) }
 	for index, camera := range slices.SortedFunc(maps.Keys(counts), compareCounts) {

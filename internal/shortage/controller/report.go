@@ -59,8 +59,12 @@ type scopeState struct {
 
 // HandleMessage takes a message that the Update of another node of this subcluster returned.
 func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byte) error {
-	var cellReports []cellReport
-	if cbor.Unmarshal(message, &cellReports) == nil {
+	const majorTypeShift, majorTypeArray = 5, 4
+	if len(message) > 0 && message[0]>>majorTypeShift == majorTypeArray {
+		var cellReports []cellReport
+		if err := cbor.Unmarshal(message, &cellReports); err != nil {
+			return fmt.Errorf("parse cell reports of %d bytes: %w", len(message), err)
+		}
 		c.addLocalCells(now, cellReports)
 		return nil
 	}
@@ -68,13 +72,19 @@ func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byt
 	if err := cbor.Unmarshal(message, received); err != nil {
 		return fmt.Errorf("parse shortage report of %d bytes: %w", len(message), err)
 	}
-	c.reports[from] = received
+	c.storeReport(from, received)
 	for _, s := range received.Summaries {
 		if s.NeedsReports {
 			c.getScope(s.Scope).reportUntil = now.Add(reportingDuration)
 		}
 	}
 	return nil
+}
+
+func (c *Controller) storeReport(from NodeID, received *report) {
+	if c.reports[from] = received; len(received.ViewerCounts) > 0 {
+		c.viewerCounts[from] = received
+	}
 }
 
 // getScope returns a state that is not kept for a carrier beyond maxScopeCount.
@@ -207,6 +217,9 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 		} else if state.own.PathCount == 0 && (scope.Kind != KindSiteLink || len(state.own.FeedDelays)+len(state.own.UplinkDelays) == 0) {
 			delete(c.scopes, scope)
 		}
+	}
+	if previous := c.viewerCounts[c.self]; previous != nil && now.Sub(previous.receivedAt) < viewerCountInterval {
+		return own
 	}
 	for _, feed := range feeds {
 		if feed.IsAlerted {

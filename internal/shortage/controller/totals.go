@@ -11,8 +11,11 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// viewerCountInterval is the time between two totals with viewer counts, which change slowly and are the largest part.
-const viewerCountInterval = time.Second
+// viewerCountInterval is the time between two reports or totals with viewer counts, which change slowly and are the largest part.
+const (
+	viewerCountInterval = time.Second
+	viewerCountLifetime = viewerCountInterval + reportLifetime
+)
 
 // totals is the message of a subcluster's delegate to the nodes of all other subclusters. It sends none while no
 // subcluster sees congestion and no watched camera lacks capacity.
@@ -36,7 +39,7 @@ type outsideState struct {
 func (o *outsideState) expireReports(now media.Instant) {
 	maps.DeleteFunc(o.reports, func(_ SubclusterID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
 	maps.DeleteFunc(o.viewerCounts, func(_ SubclusterID, r *report) bool {
-		return now.Sub(r.receivedAt) > viewerCountInterval+reportLifetime
+		return now.Sub(r.receivedAt) > viewerCountLifetime
 	})
 }
 
@@ -86,7 +89,7 @@ func (c *Controller) buildTotals(now media.Instant) []byte {
 		}
 	}
 	if len(built.Summaries)+len(c.cells.zones) > 0 && now.Sub(c.outside.viewerCountsSentAt) >= viewerCountInterval {
-		if built.ViewerCounts = sumViewerCounts(slices.Collect(maps.Values(c.reports))); len(built.ViewerCounts) > 0 {
+		if built.ViewerCounts = sumViewerCounts(slices.Collect(maps.Values(c.viewerCounts))); len(built.ViewerCounts) > 0 {
 			c.outside.viewerCountsSentAt = now
 		}
 	}
