@@ -16,7 +16,7 @@ func (n *node) buildDirectory() error {
 		StateDirectory:   n.settings.StateDirectory,
 		ListOwnStatuses:  n.ingest.NewStatusReader(),
 		BuildReport:      func() *directory.Report { return n.api.BuildReport() },
-		HasQuorum:        n.cluster.HasQuorum,
+		HasQuorum:        func() bool { return !n.lacksQuorum() },
 		LookupRecord:     n.ownership.Lookup,
 		HasKnownFootage:  n.recording.HasKnownFootage,
 		GetUploadPolicy:  n.upload.GetPolicy,
