@@ -72,6 +72,12 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 
 func (m *Mesh) runTick() {
 	for _, p := range m.sortedPeers {
+		if p.startupTicks > 0 {
+			if p.startupTicks--; p.startupTicks == 0 || p.published.Reachable {
+				p.startupTicks = 0
+				m.isViewStale.Store(true)
+			}
+		}
 		if p.session.Load() == nil {
 			continue
 		}

@@ -2,6 +2,7 @@ package mesh_test
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,4 +130,22 @@ func TestRunningNodeFollowsItsMoveToAnotherSubcluster(t *testing.T) {
 	require.Equal(t, []mesh.NodeID{3, 4}, listNodeIDs(cluster.Meshes[1].Peers()))
 	require.Empty(t, cluster.Meshes[0].Peers())
 	require.False(t, cluster.Meshes[0].IsIsolated())
+}
+
+func TestNodeThatHasJustJoinedDoesNotIsolateTheFirstUntilItsStartupTimeEnds(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.New(t, 2)
+	first := cluster.Meshes[0]
+	first.SetNodes(cluster.Nodes[:1])
+	require.Eventually(t, func() bool { return len(first.Peers()) == 0 }, timeout, pollInterval)
+	wasIsolated := make(chan bool, 1)
+	var once sync.Once
+	first.OnPeerChange(func(state mesh.PeerState) {
+		if state.Member.Node == 3 {
+			once.Do(func() { wasIsolated <- first.IsIsolated() })
+		}
+	})
+	first.SetNodes([]control.NodeInfo{cluster.Nodes[0], {ID: 3}})
+	require.False(t, <-wasIsolated)
+	require.Eventually(t, first.IsIsolated, timeout, pollInterval)
 }

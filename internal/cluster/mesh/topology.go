@@ -10,6 +10,10 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
+// startupTicks is how long a node may take from its join to its first heartbeat. Until then its silence is no sign that
+// this node is cut off.
+const startupTicks = 100
+
 // topology is one version of the node table. It is immutable.
 type topology struct {
 	nodes     []control.NodeInfo
@@ -53,6 +57,9 @@ func (m *Mesh) applyTopology(ctx context.Context, group *sync.WaitGroup) {
 		p := previous[node.ID]
 		if p == nil {
 			p = newPeer(ctx, node.ID, &m.budget)
+			if m.appliedTopology != nil && m.appliedTopology.self.ID != 0 {
+				p.startupTicks = startupTicks
+			}
 			group.Go(func() { m.runLink(p) })
 		}
 		peers[node.ID] = p

@@ -60,7 +60,7 @@ func (m *Mesh) IsReachable(node NodeID) bool {
 	return node == m.config.Self.Node || m.GetNodeState(node).Reachable
 }
 
-// IsIsolated reports whether this node has permanent links, and none is reachable.
+// IsIsolated reports whether this node has permanent links, and none is reachable. A node that has just joined does not count.
 func (m *Mesh) IsIsolated() bool { return m.view.Load().isIsolated }
 
 // IsPartitioned returns the latest result of DetectPartition for the permanent links.
@@ -151,7 +151,7 @@ func (m *Mesh) buildView() *view {
 		if !link.IsClosed {
 			links = append(links, link)
 		}
-		if p.role.isPermanent {
+		if p.role.isPermanent && (link.Reachable || p.startupTicks == 0) {
 			permanentLinks = append(permanentLinks, link)
 		}
 	}
