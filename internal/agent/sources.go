@@ -155,9 +155,14 @@ func (c *camera) endSource(videoTrack media.Track, err error, isRegularFile bool
 	if low, exists := c.sources[media.TrackLowVideo]; exists {
 		low.cancel()
 	}
-	if c.sourceEnded, c.sourceError, c.hasPlayedFile = true, err, isRegularFile; err != nil {
+	c.sourceEnded, c.sourceError, c.hasPlayedFile = true, err, isRegularFile
+	switch status := c.core.Status(readClock()); {
+	case err != nil:
 		c.logger.Error("the source has failed", "error", err)
-	} else {
+	case status.Upload.Deferral != 0:
+		c.logger.Info("the source has ended; its footage waits for an unmetered link, a request or upload_within, and --upload-only would send it now",
+			"frames", status.BacklogFrames, "deferred_by", status.Upload.Deferral.String())
+	default:
 		c.logger.Info("the source has ended; waiting for acknowledgements", "frames", c.core.PendingFrames())
 	}
 }

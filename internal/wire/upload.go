@@ -117,6 +117,12 @@ type ModemBudget struct {
 // IsExhausted reports whether the modem is past its budget.
 func (b ModemBudget) IsExhausted() bool { return b.LimitBytes > 0 && b.UsedBytes >= b.LimitBytes }
 
+// HasRecentVideo reports whether the source gave a picture in the last few seconds. An idle agent reports each change of this at once.
+func (s *AgentStatus) HasRecentVideo() bool {
+	const staleCaptureSeconds = 3
+	return s.CaptureAgeSeconds < staleCaptureSeconds
+}
+
 // UploadStatus says how an agent follows its UploadDirective.
 type UploadStatus struct {
 	// DirectiveChecksum is that of the latest directive of this run, or zero.

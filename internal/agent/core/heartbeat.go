@@ -16,8 +16,6 @@ const (
 	tlsHeartbeatInterval = 3 * wire.HeartbeatInterval / 2
 	// soleHelloPathDuration is how long the handshake of an idle agent uses only one modem. A Hello costs as much as six heartbeats.
 	soleHelloPathDuration = 700 * time.Millisecond
-	// staleCaptureSeconds is the AgentStatus.CaptureAgeSeconds from which an idle agent reports at once that it has no video.
-	staleCaptureSeconds = 3
 )
 
 // statusSummary is the part of a status whose changes an idle agent reports at once.
@@ -53,7 +51,7 @@ type keepaliveTarget struct {
 func summarizeStatus(status *wire.AgentStatus) statusSummary {
 	summary := statusSummary{
 		deferral: status.Upload.Deferral, override: status.Upload.Override, isIdle: status.Upload.IsIdle,
-		isSpoolFull: status.SpoolFull, hasVideo: status.CaptureAgeSeconds < staleCaptureSeconds,
+		isSpoolFull: status.SpoolFull, hasVideo: status.HasRecentVideo(),
 	}
 	for index, modem := range status.Modems {
 		if modem.State == modemAbsent || modem.State == string(bond.PathDown) {

@@ -103,8 +103,13 @@ func TestIdleCameraIsLiveWithinThreeSecondsOfItsOwnersDeath(t *testing.T) {
 func TestIdleCameraIsMarkedOfflineAndLearnsOfItsRevocation(t *testing.T) {
 	f := newOnDemandFixture(t)
 	f.startIdleRun()
+	f.advanceTime(wire.IdleStatusInterval + 12*time.Second)
 	f.isOffline = true
+	actual := f.core.Status(f.now)
 	f.advanceUntil(4*time.Second, func() bool { return !f.owner.Status.Connected })
+	known := f.owner.Status.Agent
+	assert.InEpsilon(t, actual.BacklogBytes, known.BacklogBytes, 0.06, "the backlog includes the time since the last status")
+	assert.InDelta(t, 0, actual.Pending[0].End.Sub(known.Pending[0].End).Seconds(), 1.2)
 	f.advanceTime(time.Minute)
 	f.isOffline = false
 	f.advanceUntil(2*time.Second, func() bool { return f.owner.Status.Connected })

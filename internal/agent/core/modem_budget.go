@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A power loss forgets the traffic of usageSaveInterval, or less than minSavedUsageBytes.
-	usageSaveInterval  = time.Minute
+	// A power loss forgets the traffic of usageSaveInterval, or less than minSavedUsageBytes, but never that a budget is spent.
+	usageSaveInterval  = 5 * time.Second
 	minSavedUsageBytes = 256 << 10
 )
 
@@ -24,6 +24,7 @@ type budgetState struct {
 	// countedBytes is the part of report.usage that each path's modem has.
 	countedBytes [wire.MaxPaths]uint64
 	nextSaveAt   media.Instant
+	exhausted    codec.PathMask
 	// isDetached says that the modems belong to another goroutine.
 	isDetached bool
 }
@@ -102,14 +103,19 @@ func (c *Core) listModemBudgets() []wire.ModemBudget {
 
 // updateModemBudgets returns the paths that are past their budgets.
 func (c *Core) updateModemBudgets(now media.Instant) (exhausted codec.PathMask) {
-	if c.countModemUsage(now); now >= c.budget.nextSaveAt {
-		c.budget.nextSaveAt = now.Add(usageSaveInterval)
-		c.saveModemUsage(minSavedUsageBytes)
-	}
+	c.countModemUsage(now)
 	for index := range c.paths {
 		if c.getModemBudget(index).IsExhausted() {
 			exhausted |= 1 << index
 		}
+	}
+	switch b := &c.budget; {
+	case exhausted != b.exhausted:
+		b.exhausted = exhausted
+		c.saveModemUsage(1)
+	case now >= b.nextSaveAt:
+		b.nextSaveAt = now.Add(usageSaveInterval)
+		c.saveModemUsage(minSavedUsageBytes)
 	}
 	return exhausted
 }

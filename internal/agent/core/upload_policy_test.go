@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -92,12 +93,12 @@ func TestTrafficMovesToModemsWithRoomAndIsDeferredPastAllBudgets(t *testing.T) {
 	uploadedEnd := len(f.frames) - 2*framesPerSecond
 	assert.Equal(t, uploadedEnd, f.countReceived(0, uploadedEnd))
 
-	require.NoError(t, f.core.Close())
+	f.disk = f.disk.CrashClone(vfs.CrashCloneCfg{})
 	f.setModems(bond.ModemConfig{}, bond.ModemConfig{MonthlyBudgetBytes: 2_000_000}, bond.ModemConfig{})
 	firstDeferred := len(f.frames)
 	f.startIdleRun()
 	f.advanceTime(10 * time.Second)
-	assert.Zero(t, f.countReceived(firstDeferred, len(f.frames)), "the counts outlive a restart")
+	assert.Zero(t, f.countReceived(firstDeferred, len(f.frames)), "the counts outlive a power loss")
 
 	f.requestFrames(1, firstDeferred+gopLength, firstDeferred+3*gopLength)
 	f.advanceUntil(5*time.Second, func() bool { return f.owner.IsUploaded(1) })

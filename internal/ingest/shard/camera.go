@@ -112,6 +112,7 @@ func (c *camera) startSession(next *session) {
 
 func (c *camera) endSession() {
 	if c.session != nil {
+		c.extendIdleStatus()
 		c.session.receiver.Close()
 		c.session.publishCompletions(nil)
 		c.session.setIdle(false)
@@ -170,7 +171,9 @@ func (c *camera) hasHadSession() bool { return c.status.Camera != 0 }
 
 func (c *camera) setConnected(isConnected bool) {
 	if isConnected != c.isConnected {
-		c.isConnected = isConnected
+		if c.isConnected = isConnected; !isConnected {
+			c.extendIdleStatus()
+		}
 		c.shard.effects.connections = append(c.shard.effects.connections, connection{c.id, isConnected})
 	}
 }

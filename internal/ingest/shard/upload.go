@@ -105,6 +105,25 @@ func (s *session) setIdle(isIdle bool) {
 	s.isIdle = isIdle
 }
 
+// extendIdleStatus adds what an idle agent has captured between its last status and its last heartbeat, when no further status may come.
+// Such an agent reports at once that its video has stopped.
+func (c *camera) extendIdleStatus() {
+	agent := &c.status.Agent
+	if c.session == nil || !c.session.isIdle || !agent.HasRecentVideo() || len(agent.Pending) == 0 {
+		return
+	}
+	clusterTime, _ := c.shard.config.Network.ClusterTime()
+	lastContact := clusterTime.Add(c.lastContactAt.Sub(c.shard.now))
+	if elapsed := lastContact.Sub(c.status.AgentReportedAt); elapsed > 0 && elapsed < 2*wire.IdleStatusInterval {
+		addedBytes := uint64(elapsed.Seconds() * float64(agent.CaptureKbps) * 1000 / 8)
+		agent.BacklogFrames += uint64(float64(agent.BacklogFrames) * float64(addedBytes) / float64(agent.BacklogBytes+1))
+		agent.BacklogBytes += addedBytes
+		agent.Pending = slices.Clone(agent.Pending) // Earlier copies of the status share the list.
+		newest := &agent.Pending[len(agent.Pending)-1]
+		newest.End, c.status.AgentReportedAt = max(newest.End, lastContact), lastContact
+	}
+}
+
 // handleHeartbeat repeats a notice that the agent needs and may have missed.
 func (s *session) handleHeartbeat(heartbeat wire.Heartbeat) {
 	sh := s.camera.shard
