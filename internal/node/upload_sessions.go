@@ -15,7 +15,7 @@ func (n *node) getUploadDirective(camera media.CameraID) wire.UploadDirective {
 		Policy: wire.UploadPolicy{IsOnDemand: directive.OnDemand, UploadWithin: directive.UploadWithin, ModemBudgetBytes: directive.ModemBudgetBytes},
 	}
 	for _, request := range directive.Requests {
-		converted.Requests = append(converted.Requests, wire.FootageRequest{ID: uint32(request.ID), Start: request.Start, End: request.End})
+		converted.Requests = append(converted.Requests, wire.FootageRequest{ID: request.ID, Start: request.Start, End: request.End})
 	}
 	return converted
 }
@@ -23,5 +23,5 @@ func (n *node) getUploadDirective(camera media.CameraID) wire.UploadDirective {
 func (n *node) applyDirectives(cameras []media.CameraID) { n.ingest.ReviewCameras(cameras) }
 
 func (n *node) isUploaded(camera media.CameraID, request upload.Request) bool {
-	return n.ingest.IsUploaded(camera, uint32(request.ID))
+	return n.ingest.IsUploaded(camera, request.ID)
 }

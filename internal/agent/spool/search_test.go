@@ -43,6 +43,31 @@ func (f *fixture) finishSearch(times media.TimeRange) (found media.SequenceSet, 
 	return media.NewSequenceSet(f.AppendSequences(nil, search)...), f.MeasureSearch(search)
 }
 
+func (f *fixture) checkRandomSearch(random *rand.Rand, seed uint64, frames []media.Frame, gopLength int) {
+	first := random.IntN(len(frames))
+	last := min(first+random.IntN(100), len(frames)-1)
+	times := media.TimeRange{Start: frames[first].CaptureTime - media.Timestamp(random.IntN(2)), End: frames[last].CaptureTime + 1}
+	found, result := f.finishSearch(times)
+	for !frames[first].IsKeyframe() {
+		first--
+	}
+	pendingCount := 0
+	for index, frame := range frames {
+		if !f.Sendable().Contains(frame.Sequence) {
+			continue
+		}
+		if index >= first && index <= last {
+			require.True(f.t, found.Contains(frame.Sequence), "seed %d: frame %d of [%d, %d] is missing", seed, index, first, last)
+		}
+		if found.Contains(frame.Sequence) {
+			pendingCount++
+			isNearStart := index >= first-gopLength || frame.CaptureTime > times.Start.Add(-2*maxGOPDuration)
+			require.True(f.t, isNearStart && frame.CaptureTime < times.End.Add(media.MaxFrameInterval), "seed %d: frame %d is far from [%d, %d]", seed, index, first, last)
+		}
+	}
+	require.Equal(f.t, pendingCount, result.SendableFrames, "seed %d", seed)
+}
+
 func TestSearchFindsEveryPendingFrameOfAPeriodFromItsKeyframe(t *testing.T) {
 	for seed := range uint64(30) {
 		f, random := newOpenFixture(t), rand.New(rand.NewPCG(seed, 0))
@@ -60,28 +85,7 @@ func TestSearchFindsEveryPendingFrameOfAPeriodFromItsKeyframe(t *testing.T) {
 			f.Acknowledge(media.SequenceRange{Start: first, End: first + media.Sequence(random.IntN(80))}, func(media.RunID, uint32, media.Sequence) {})
 		}
 		for range 20 {
-			first := random.IntN(len(frames))
-			last := min(first+random.IntN(100), len(frames)-1)
-			times := media.TimeRange{Start: frames[first].CaptureTime - media.Timestamp(random.IntN(2)), End: frames[last].CaptureTime + 1}
-			found, result := f.finishSearch(times)
-			for !frames[first].IsKeyframe() {
-				first--
-			}
-			pendingCount := 0
-			for index, frame := range frames {
-				if !f.Sendable().Contains(frame.Sequence) {
-					continue
-				}
-				if index >= first && index <= last {
-					require.True(t, found.Contains(frame.Sequence), "seed %d: frame %d of [%d, %d] is missing", seed, index, first, last)
-				}
-				if found.Contains(frame.Sequence) {
-					pendingCount++
-					isNearStart := index >= first-gopLength || frame.CaptureTime > times.Start.Add(-2*maxGOPDuration)
-					require.True(t, isNearStart && frame.CaptureTime < times.End.Add(media.MaxFrameInterval), "seed %d: frame %d is far from [%d, %d]", seed, index, first, last)
-				}
-			}
-			require.Equal(t, pendingCount, result.SendableFrames, "seed %d", seed)
+			f.checkRandomSearch(random, seed, frames, gopLength)
 		}
 	}
 }
