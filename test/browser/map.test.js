@@ -193,6 +193,24 @@ test("units at one point show their count, and a long label and the wall's ring 
   assert.ok(Math.min(...redLevels) < 64, `the ring has no dark outline: ${redLevels}`);
 });
 
+test("a label takes the side of its unit on which it meets no other marker", async (t) => {
+  const page = await openTestPage(t, browser);
+  await page.addInitScript(() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    window.labelOffsets = {};
+    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      window.labelOffsets[text] = x - this.canvas.clientWidth / 2;
+      fillText.call(this, text, x, y);
+    };
+  });
+  const positionsByName = { "Western patrol car": [0, 0], "Eastern patrol car": [0, 0.002], North: [0.01, 0], South: [-0.01, 0] };
+  await mockFleet(page, () => Object.entries(positionsByName).map(([name, [north, east]]) =>
+    ({ name, position: { latitude: 39.83 + north, longitude: -98.58 + east, speed_mps: 0, heading_degrees: 0 }, position_time: new Date() })));
+  await signInWithLink(page, cluster);
+  await waitUntil("the western label is left of the center, and the eastern label is right of it", () =>
+    page.evaluate(() => window.labelOffsets["Western patrol car"] < 0 && window.labelOffsets["Eastern patrol car"] > 0));
+});
+
 test("an area with too many units is drawn as cells, and zooming in shows the units", async (t) => {
   const page = await openTestPage(t, browser);
   await routeCameras(page, Array.from({ length: 2500 }, (_, index) => ({ name: `Car ${index + 1}`, meters: 20 * index })));

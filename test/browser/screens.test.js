@@ -216,3 +216,21 @@ test("the Cluster page agrees with its banner, counts every camera, and keeps th
   await page.getByText(`fieldcam update ${updateCount + 1}`).waitFor();
   assert.equal(await page.evaluate(() => document.activeElement.textContent), "Unit 211");
 });
+
+test("a tile in replay shows its whole date or none of it", async (t) => {
+  const page = await openConsole(t, `/?cameras=1,2,3,4&time=${recordedTime}&paused`);
+  const date = page.locator(".tile-date", { hasText: /\d/ }).first();
+  await date.waitFor({ state: "attached" });
+  const outcomes = new Set();
+  for (let width = 80; width <= 640; width += 8) {
+    outcomes.add(await date.evaluate((element, tileWidth) => {
+      element.closest(".tile").style.width = `${tileWidth}px`;
+      const range = new Range();
+      range.selectNodeContents(element);
+      const [text, box] = [range.getBoundingClientRect(), element.getBoundingClientRect()];
+      if (box.width === 0 || text.top >= box.bottom - 0.5) return "hidden";
+      return text.right <= box.right + 0.5 ? "whole" : `truncated at ${tileWidth} px`;
+    }, width));
+  }
+  assert.deepEqual([...outcomes], ["hidden", "whole"]);
+});

@@ -39,7 +39,8 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
   const alerted = visible.filter((unit) => hasOpenAlert(unit.id));
   const named = [...new Set([...alerted, ...watched, ...isDetailed ? visible : []])];
   const names = named.map(({ name }) => name);
-  const labels = named.map((unit) => createNameLabel(context, viewport, fontSize, unit, names));
+  const markers = visible.map((unit) => viewport.toScreen(unit));
+  const labels = named.map((unit) => createNameLabel(context, viewport, fontSize, unit, names, markers));
   labels.splice(alerted.length, 0, ...createCountLabels(context, viewport, fontSize, visible));
   drawLabels(context, viewport, theme, labels);
   context.fillStyle = getColor("alert");
@@ -122,20 +123,26 @@ const measureLabel = (context, fontSize, text) => context.measureText(text).widt
 
 /**
  * Returns the label beside a unit's marker, shortened until it fits on one side.
+ * Markers are drawn over labels, so that no unit is hidden. If both sides fit, the label takes the one with fewer markers.
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {number} fontSize
  * @param {Unit} unit
  * @param {string[]} otherNames
+ * @param {Point[]} markers
  * @returns {Label}
  */
-function createNameLabel(context, viewport, fontSize, unit, otherNames) {
+function createNameLabel(context, viewport, fontSize, unit, otherNames, markers) {
   const { x, y } = viewport.toScreen(unit);
   const offset = 4 * fontSize / 3;
+  const rowMarkers = markers.filter((marker) => Math.abs(marker.y - y) < fontSize);
   for (let length = MAX_LABEL_LENGTH; ; length--) {
     const text = [shortenName(unit.name, length, otherNames), unit.fixAge].filter(Boolean).join(", ");
     const width = measureLabel(context, fontSize, text);
-    const left = x + offset + width < viewport.width - BUTTON_COLUMN_EMS * fontSize ? x + offset : x - offset - width;
+    const countMarkers = (/** @type {number} */ start) => rowMarkers.filter((marker) => start <= marker.x && marker.x <= start + width).length;
+    const [leftSide, rightSide] = [x - offset - width, x + offset];
+    const fitsRight = rightSide + width < viewport.width - BUTTON_COLUMN_EMS * fontSize;
+    const left = !fitsRight || (leftSide >= 0 && countMarkers(leftSide) < countMarkers(rightSide)) ? leftSide : rightSide;
     if (left < 0 && length > MIN_LABEL_LENGTH) continue;
     return { text, left, y, width, background: hasOpenAlert(unit.id) ? "alert" : "background", color: unit.fixAge ? "text-muted" : "text" };
   }
