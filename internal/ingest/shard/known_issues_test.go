@@ -20,7 +20,7 @@ func TestKnownIssueCutOffPairStopsServingARevokedKey(t *testing.T) {
 	majority := c.edge
 	c.edge = c.owner
 	agent := c.connectAgent()
-	revoked := majority.entries.Get(testCamera).record.Clone()
+	revoked := c.owner.entries.Get(testCamera).record.Clone()
 	revoked.Revoked, revoked.Unsealed, revoked.Pair = true, []record.Pair{revoked.Pair}, record.Pair{Epoch: revoked.Epoch + 1}
 	majority.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: revoked})
 	c.lacksQuorum, c.unreachable = true, majority
