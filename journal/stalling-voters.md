@@ -13,6 +13,8 @@ that hears none for one election timeout, 225 ms, steps down, and the election n
 
 1. Each node measures the pauses of its own heartbeats, and forgets them in two minutes. A voter with 2 s of stalls, and four times those of another node of its
    domain, gives its vote to that node. The leadership moves by the same rule. One long pause counts for only 0.5 s, and uniform overload moves nothing.
+   The first version took a restarted process, which has no stalls yet, for steady, and moved the leadership while a voter was cut off. On an overloaded host that added
+   elections. A successor must now have served half as long as the node, or a minute, and all voters must work.
 2. A member with a `failure_domain` has an election timeout of 540 ms. The mesh already replaces a failed leader after about 300 ms, so etcd's own timeout is only
    the fallback. Clusters with no domains keep 225 ms. The choice follows the node's setting, because the first member starts before the cluster has its shape.
 3. While only four of six voters answer and one of them stalls, a silent voter is removed after 2 s. Three of five are then a quorum. Doing that after every loss

@@ -225,7 +225,7 @@ func (c *Cluster) IsLeader() bool { return c.supervisor.prober.getOwnStatus().Vi
 
 // SetStallSource tells the leader how long this node has recently stalled, so that it can move the node's vote.
 func (c *Cluster) SetStallSource(getStallTime func() time.Duration) {
-	c.supervisor.prober.getStallTime.Store(&getStallTime)
+	c.supervisor.prober.stallSource.Store(&stallSource{getStallTime, time.Now()})
 }
 
 // Removed is closed once the node has been removed from the cluster. It should then stop.

@@ -25,13 +25,18 @@ import (
 // probeTimeout includes the three round trips of a new connection, also at control.MaxSiteRoundTrip.
 const probeTimeout = 500 * time.Millisecond
 
+type stallSource struct {
+	getStallTime func() time.Duration
+	startedAt    time.Time
+}
+
 // prober exchanges statuses with other nodes.
 type prober struct {
 	store     *store
 	local     *localMember
 	startedAt time.Time
-	// getStallTime is nil until Cluster.SetStallSource.
-	getStallTime atomic.Pointer[func() time.Duration]
+	// stallSource is nil until Cluster.SetStallSource.
+	stallSource atomic.Pointer[stallSource]
 	// wake asks the supervisor for an early round.
 	wake chan struct{}
 	// refusedAsRemoved is set if a peer has answered in this round that this node was removed.
@@ -73,8 +78,8 @@ func (p *prober) getOwnStatus() voters.Status {
 	if row, isListed := p.store.nodes.Get(status.Node); isListed {
 		status.Name = row.Name
 	}
-	if getStallTime := p.getStallTime.Load(); getStallTime != nil {
-		status.StallTime = (*getStallTime)()
+	if source := p.stallSource.Load(); source != nil {
+		status.StallTime, status.ServingTime = source.getStallTime(), time.Since(source.startedAt)
 	}
 	lineage := p.store.getLineageState()
 	status.ListsSeveralVoters = lineage.ListsSeveralVoters && lineage.Number == member.GetLineage(status.Revision)

@@ -83,7 +83,8 @@ func Plan(s LeaderState) Step {
 			return s.planRemoval(member)
 		}
 	}
-	if successor, exists := s.findSuccessor(); exists && s.stallsMoreThan(s.Leader, successor.Node()) {
+	// With no voter to spare, commits wait for a stalling one whichever leads, and an election is a risk.
+	if successor, exists := s.findSuccessor(); exists && s.areVotersHealthy() && s.stallsMoreThan(s.Leader, successor.Node()) {
 		return Step{ActionMoveLeader, successor}
 	}
 	return Step{}

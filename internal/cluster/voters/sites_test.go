@@ -77,10 +77,26 @@ func TestStallingNodeGivesUpItsVoteOnlyToAFarSteadierOneOfItsDomain(t *testing.T
 	silent := s.Statuses[5]
 	delete(s.Statuses, 5)
 	require.Equal(t, []control.NodeID{1, 2, 4, 5, 7, 8}, s.applyAllSteps(t), "a member is silent")
-	require.Equal(t, control.NodeID(4), s.Leader)
+	require.Equal(t, control.NodeID(1), s.Leader)
 
 	s.Statuses[5] = silent
 	require.Equal(t, []control.NodeID{2, 3, 4, 5, 7, 8}, s.applyAllSteps(t))
+}
+
+func TestLeadershipMovesToASteadyVoterButNotToOneThatHasJustStarted(t *testing.T) {
+	s := newLeaderState("", "", "")
+	s.applyAllSteps(t)
+	setTimes := func(id control.NodeID, stallTime, servingTime time.Duration) {
+		status := s.Statuses[id]
+		status.StallTime, status.ServingTime = stallTime, servingTime
+		s.Statuses[id] = status
+	}
+	setTimes(1, 10*time.Second, time.Hour)
+	setTimes(2, 8*time.Second, time.Hour)
+	setTimes(3, 0, time.Second)
+	require.Equal(t, Step{}, Plan(*s))
+	setTimes(3, time.Second, maxProbation)
+	require.Equal(t, Step{ActionMoveLeader, s.Members[2]}, Plan(*s))
 }
 
 func TestLostSiteGivesUpAVoteEarlyIfARemainingVoterStalls(t *testing.T) {

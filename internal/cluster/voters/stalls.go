@@ -12,22 +12,30 @@ import (
 const (
 	minStallTime = 2 * time.Second
 	stallFactor  = 4
+	// maxProbation is the longest that a process must have served before it counts as steady.
+	maxProbation = time.Minute
 	// lostSiteDelay replaces ReplacementDelay while needsEveryStallingVoter.
 	lostSiteDelay = 2 * time.Second
 )
 
+// stallsMoreThan takes no process for steady that has only just started.
 func (s LeaderState) stallsMoreThan(node, other control.NodeID) bool {
+	own := s.Statuses[node]
 	status, answered := s.Statuses[other]
-	return answered && s.Statuses[node].StallTime >= max(minStallTime, stallFactor*status.StallTime)
+	return answered && status.ServingTime >= min(own.ServingTime/2, maxProbation) && own.StallTime >= max(minStallTime, stallFactor*status.StallTime)
+}
+
+func (s LeaderState) areVotersHealthy() bool {
+	return !slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Learner && !s.isHealthy(m) })
 }
 
 // findStallingNodes returns the set of those candidates that stall far more than another of their domain. A new member cannot
 // start beside a silent one, so it has no voter unless all members work.
 func (s LeaderState) findStallingNodes(candidates []control.NodeInfo) map[control.NodeID]bool {
-	areMembersHealthy := !slices.ContainsFunc(s.Members, func(m Member) bool { return !m.Learner && !s.isHealthy(m) })
+	areVotersHealthy := s.areVotersHealthy()
 	stalling := map[control.NodeID]bool{}
 	for _, node := range candidates {
-		if member, isMember := s.findMember(node.ID); areMembersHealthy || !isMember || member.Learner {
+		if member, isMember := s.findMember(node.ID); areVotersHealthy || !isMember || member.Learner {
 			stalling[node.ID] = slices.ContainsFunc(candidates, func(other control.NodeInfo) bool {
 				return other.FailureDomain == node.FailureDomain && s.stallsMoreThan(node.ID, other.ID)
 			})

@@ -116,8 +116,8 @@ type Status struct {
 	ListsSeveralVoters bool
 	// DiskError says why the node's disk cannot hold a member, or is empty.
 	DiskError string
-	// StallTime is the node's mesh.Mesh.GetStallTime, or 0 before it serves.
-	StallTime time.Duration
+	// StallTime is the node's mesh.Mesh.GetStallTime, and ServingTime is how long it has measured that.
+	StallTime, ServingTime time.Duration
 	// MovedPeers holds the addresses that peers have reported to the node and that its node table lacks.
 	MovedPeers map[control.NodeID]string
 }
