@@ -197,13 +197,6 @@ func (c *Client) sendProbe(ctx context.Context, baseURL string, r request) (isMa
 	return result.warning != "", result.err
 }
 
-// preferNodeWithQuorum makes a ready node with a quorum the first address, and reports whether there is one.
-func (c *Client) preferNodeWithQuorum(ctx context.Context) bool {
-	baseURL := c.findNodeWithQuorum(ctx, c.addresses())
-	c.preferAddress(baseURL)
-	return baseURL != ""
-}
-
 // findNodeWithQuorum returns the first of baseURLs to answer as a ready node with a quorum, or an empty string.
 func (c *Client) findNodeWithQuorum(ctx context.Context, baseURLs []string) string {
 	return c.findUnmarkedNode(ctx, baseURLs, request{method: http.MethodGet, path: readinessPath})

@@ -51,3 +51,7 @@ Searches first read the local copy alone, so a node on an empty or old disk answ
 one catch-up was not built: a partition makes a copy stale again. Each search instead fetches the peers' counts with the empty
 push that replication already uses, so it works with nodes of the previous release. Refusing to answer while a node is
 unreachable was rejected, since the log is needed most after a failure. The answer names that node instead.
+
+## Index nodes
+
+The copy on every node, the relay every 10 s and the comparison by empty pushes were later replaced: see [index-nodes.md](index-nodes.md).

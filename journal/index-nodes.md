@@ -40,6 +40,13 @@ The seeded test `TestIndexNodesConvergeUnderRandomFaults` runs seven nodes in vi
 | A merge received twice its size. | Both holders asked for the cursor, and then both sent their first megabyte. | The receiver leases an origin to the first node that offers a backlog. It also declines ordinary relays of an origin that pushes to it directly. |
 | An origin moved at most 1,000 changes in a round trip, so a receiver that took 2 s never caught up with 800 a second. | A push had one batch of each origin. | A push takes consecutive batches up to a megabyte. |
 
+On real nodes, with every node polled during faults, an index node that came back from a restart or a partition told its whole domain for up to 2 s that 120 to 300
+streaming cameras were offline. It counted as merged because it had compared itself with the nodes that it reached, which were none. A comparison now holds only
+until a further index node is reachable. Callers also treat an absence as a failed call, and try that node last for 5 s.
+
+A restarted node opened alerts that had been acknowledged, in a test with random faults and a console on every node. It had read its own copy before its links were open, or
+compared itself only with an index node that was as empty. It now ignores older alerts for its first 10 s, and an index node must have compared itself with each one that it reaches.
+
 Two more were found by reasoning, before they ran.
 
 - A failed comparison first marked an index node as merging. A node that returned with a large backlog would then have stopped the alerts on all three. The mark now
@@ -61,4 +68,36 @@ timeline says `unknown` and not `never_captured`.
 
 ## Measurements
 
-MEASUREMENTS
+`go test ./test/api -run none -bench 'LogSearches/^60$' -benchtime 30x`: 60 node processes in three sites with no delay between them, 100,000 cameras,
+120,000 audit events and 20,000 bookmarks. The reader is no index node. This is one run on a shared 32-core machine at a load average of about 70, so the times are
+pessimistic. The all-to-all replication was not measured at this size.
+
+| request, p50 / max in ms | all sites | one site hangs |
+| --- | --- | --- |
+| Audit log, newest page; the first request after the hang is its maximum | 8 / 34 | 8 / 236 |
+| Audit log by camera name | 8 / 14 | 5 / 10 |
+| Audit log, a text that does not occur | 250 / 374 | 173 / 256 |
+| Incident log, newest page | 8 / 13 | 5 / 13 |
+| Incident log, a rare text | 19 / 64 | 10 / 18 |
+| Start of an alert stream | 4 / 7 | 2 / 3 |
+| From the request for an alert to a stream in another site | 46 / 252 | 25 / 54 |
+
+The text search misses 300 ms, because it reads every event of its period. Testing an entry before allocating its event, with a table for the letter case, then took a
+million events from 1.7 s to 1.1 s (`-bench 'Search$/text'`). A parallel scan was not built: it would take the cores that video needs, and a state's log would still
+pass the limit within days. That needs a word index.
+
+On 60 hosts with 45,000 cameras, receiving the streams was 26% of an index node's CPU time: decoding 9%, the directory's rows 8%, the table 3%, and writing modem usage 3%.
+The last came from reading each row before writing it, which is gone. Encoding a batch once for its three receivers took `-bench TableRound` from 659-704 to 553-622 µs. Two of the three
+index nodes were in one subcluster, and one was a voter, so a divided cluster now moves the role off voters and into three subclusters.
+
+### A console whose node hangs
+
+In the scenario `region`, alerts reached the consoles in 1.76 s at p99. All of that was the client: 1.5 s of silence, and 200 ms before its retry.
+
+| option | outcome |
+| --- | --- |
+| A heartbeat every 250 ms, with a timeout of 750 ms | Not built: it doubles the writes to every console, and each stall of a tablet's own link would end its stream. |
+| At 700 ms of silence, ask other nodes, and move only if one answers first | Chosen. A stall of the client's link delays those answers too. |
+
+With 60 alerts within the 1.5 s around a site's hang, on 15 nodes and 90 consoles, the slowest alert took 0.83, 0.86 and 1.18 s in three runs on the busy machine. An alert that is
+raised just before the hang adds its own way to the 700 ms.

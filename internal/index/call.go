@@ -31,10 +31,11 @@ var (
 
 // Forward calls attempt for one reachable index node after another until it returns nil, and otherwise returns an
 // error that wraps ErrNoIndexNode or that of ctx. This node comes first if it is one, then those of its failure
-// domain; a slow or failing one comes last. The context of an attempt ends when the failure detector suspects its node.
+// domain; a slow or failing one comes last. The context of an attempt ends when the failure detector suspects its node, which gets a second attempt if it is back at the end.
 func (s *Service) Forward(ctx context.Context, attempt func(ctx context.Context, node mesh.NodeID) error) error {
-	failure := ErrNoIndexNode
-	for _, node := range s.rankIndexNodes() {
+	failure, nodes := ErrNoIndexNode, s.rankIndexNodes()
+	for position, firstCount := 0, len(nodes); position < len(nodes); position++ {
+		node := nodes[position]
 		err := s.runWhileReachable(ctx, node, func(ctx context.Context) error { return attempt(ctx, node) })
 		if err == nil {
 			return nil
@@ -44,6 +45,9 @@ func (s *Service) Forward(ctx context.Context, attempt func(ctx context.Context,
 		}
 		if !errors.Is(err, errUnreachable) {
 			s.demotedAt.Store(node, time.Now())
+		} else if position < firstCount {
+			nodes = append(nodes, node) // A busy node is suspected only briefly.
+			continue
 		}
 		failure = fmt.Errorf("%w; node %d: %s", failure, node, err.Error())
 	}
@@ -108,16 +112,20 @@ func (s *Service) runWhileReachable(ctx context.Context, node mesh.NodeID, call 
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	watcher.Go(func() {
 		for wait.Sleep(ctx, reachabilityPollInterval) == nil {
 			if !s.config.Mesh.IsReachable(node) {
-				cancel()
+				cancel(errUnreachable)
 			}
 		}
 	})
-	return call(ctx)
+	err := call(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), errUnreachable) {
+		return errUnreachable
+	}
+	return err
 }
 
 // Call is a procedure that runs on an index node. It fails as Service.Forward does.

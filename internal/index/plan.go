@@ -53,7 +53,7 @@ func planMembers(input planInput) []mesh.NodeID {
 
 // findBestNode returns the best addition to chosen, with the lowest ID among equals.
 func (input planInput) findBestNode(chosen []control.NodeInfo) (best control.NodeInfo) {
-	bestScore := -1
+	bestScore, isDivided := -1, len(control.ListSubclusters(input.nodes)) > 1
 	for _, node := range input.nodes {
 		if slices.ContainsFunc(chosen, func(other control.NodeInfo) bool { return other.ID == node.ID }) {
 			continue
@@ -64,8 +64,11 @@ func (input planInput) findBestNode(chosen []control.NodeInfo) (best control.Nod
 			isUsable || isCurrent,
 			node.IsServing(),
 			!slices.ContainsFunc(chosen, func(other control.NodeInfo) bool { return other.GetDomain() == node.GetDomain() }),
+			// In a divided cluster an index node and a voter each need about a core, which is worth a move.
+			!isDivided || !node.Voter,
+			!isDivided || !slices.ContainsFunc(chosen, func(other control.NodeInfo) bool { return other.Subcluster == node.Subcluster }),
 			isCurrent,
-			!node.Voter, // A voter already has etcd's load.
+			!node.Voter,
 		}
 		score := 0
 		for _, isMet := range criteria {

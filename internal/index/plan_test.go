@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,8 +52,21 @@ func TestClusterWithoutASelectionKeepsItsFirstNodesWhereTheyFit(t *testing.T) {
 	require.Equal(t, []mesh.NodeID{1, 2, 3}, deriveMembers(newNodes("aaabbbccc"), []mesh.NodeID{1, 2, 3}))
 }
 
+func TestDividedClusterMovesTheRoleOffVotersAndIntoThreeSubclusters(t *testing.T) {
+	nodes, members := newNodes(strings.Repeat("abc", 9)), []mesh.NodeID{1, 2, 3}
+	for position := range nodes {
+		nodes[position].Subcluster, nodes[position].Voter = control.SubclusterID(position/9), position < 6
+	}
+	for range NodeCount {
+		members = planMembers(planInput{nodes, members, func(mesh.NodeID) bool { return true }, 1})
+	}
+	chosen := control.FilterNodes(nodes, func(node control.NodeInfo) bool { return !node.Voter && slices.Contains(members, node.ID) })
+	require.Len(t, control.ListSubclusters(chosen), NodeCount)
+	require.Len(t, control.ListDomains(chosen), NodeCount)
+}
+
 func TestPlansConvergeToTheMostDomains(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		nodes, isAbsent, domainCount := make([]control.NodeInfo, 1+random.IntN(12)), map[mesh.NodeID]bool{}, 1+random.IntN(4)
 		var members []mesh.NodeID
@@ -60,6 +74,7 @@ func TestPlansConvergeToTheMostDomains(t *testing.T) {
 			id := mesh.NodeID(position + 1)
 			nodes[position] = control.NodeInfo{
 				ID: id, FailureDomain: fmt.Sprint(random.IntN(domainCount)), Draining: random.IntN(6) == 0, Voter: random.IntN(2) == 0,
+				Subcluster: control.SubclusterID(random.Uint64N(1 + seed%4)),
 			}
 			if isAbsent[id] = random.IntN(4) == 0; rank < NodeCount {
 				members = append(members, id)

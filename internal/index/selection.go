@@ -36,7 +36,7 @@ func (s *Service) reportReadiness(context.Context, struct{}) (isMerged bool, err
 type selector struct {
 	service *Service
 	delay   time.Duration
-	// absentSince has the nodes that failed the last check, and usableFrom those that have returned from a long absence.
+	// absentSince has the nodes that failed the last check or were degraded, and usableFrom those that have returned from a long absence.
 	absentSince, usableFrom map[mesh.NodeID]time.Time
 }
 
@@ -71,6 +71,7 @@ func (l *selector) chooseMembers(ctx context.Context, current *membership) []mes
 		if !slices.Contains(current.members, node.ID) {
 			isPresent = l.service.config.Mesh.IsReachable(node.ID)
 		}
+		isPresent = isPresent && !l.service.config.Mesh.GetNodeState(node.ID).Health.Degraded
 		if since, wasAbsent := l.absentSince[node.ID]; isPresent {
 			delete(l.absentSince, node.ID)
 		} else if !wasAbsent {

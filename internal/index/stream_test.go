@@ -324,3 +324,22 @@ func TestIndexNodeThatReturnsAnswersNoCallFromItsOldCopy(t *testing.T) {
 		n.requireValues(map[int]int{1: 7}, 3)
 	})
 }
+
+func TestCallReturnsToANodeThatWasSuspectedOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, "abca")
+		n.cutLinks(4, 3)
+		advanceTime(time.Second)
+		var attempts []mesh.NodeID
+		require.NoError(t, n.getNode(4).service.Forward(t.Context(), func(ctx context.Context, node mesh.NodeID) error {
+			if attempts = append(attempts, node); len(attempts) > 2 {
+				return nil
+			}
+			n.healLinks()
+			n.cutLinks(4, node, 3)
+			<-ctx.Done()
+			return ctx.Err()
+		}))
+		require.Equal(t, []mesh.NodeID{1, 2, 1}, attempts)
+	})
+}
