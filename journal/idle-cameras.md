@@ -75,4 +75,6 @@ Most of it is the statuses' way to the index nodes.
 - Frames in the backfill queue's memory kept the metered modems active. Beside Wi-Fi that sent 13 kB over cellular in 30 s.
 - The modems' counts were saved once a minute. A vehicle loses power at every stop, and a test spent a small budget twice.
 - A camera that went offline showed the backlog of its last status, up to 20 s short. The owner now extends it to the last heartbeat.
+- An outage that began while a few frames were in flight kept the agent probing and searching at the full rate: 18 kbit/s on modems that have
+  a signal but do not reach the cluster. Footage that waits no longer keeps an offline agent from being idle.
 - Two new fields of the spool's state had the same CBOR key, and the policy vanished at a restart. The test of a restart found it.

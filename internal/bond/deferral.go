@@ -13,8 +13,8 @@ import (
 const (
 	// alertWakeDuration is how long a deferring sender goes live for its own alert. The owner's demand takes over within it.
 	alertWakeDuration = 3 * time.Second
-	// demandTimeout is the time without an ack after which new frames no longer count as watched.
-	demandTimeout = 5 * time.Second
+	// offlineTimeout is the time without an ack after which a deferring sender counts as offline.
+	offlineTimeout = 5 * time.Second
 )
 
 // UploadRules say which frames may use which modems. The zero value allows all frames on all modems.
@@ -40,7 +40,7 @@ type deferralState struct {
 	holdsLive bool
 	// hasRequestedBacklog says that requested frames wait to be sent.
 	hasRequestedBacklog bool
-	// isIdle says that no frame may be sent or awaits its durable ack.
+	// isIdle says that no frame may be sent or awaits its durable ack, or that only footage waits for the end of an outage.
 	isIdle bool
 }
 
@@ -101,7 +101,9 @@ func (s *Sender) updateDeferral(now media.Instant) {
 	d.holdsLive = d.defersLive() || d.hasRequestedBacklog && !d.isAwake && !d.rules.IsSuspended
 
 	// Frames in memory have been started, so they are finished on any path.
-	needsMeteredPaths := !d.defersLive() || q.hasUndeferredFrames() || len(q.frames) > 0 && !s.hasUsablePath(costUnmetered)
+	hasFootage := q.hasUndeferredFootage() || len(q.frames) > 0 && !s.hasUsablePath(costUnmetered)
+	// In an outage the modems may still bill each probe, and only a viewer or an event is worth fast ones.
+	needsMeteredPaths := !d.defersLive() || containsAny(q.unacknowledged, eventSequences[:]) || hasFootage && !s.isOffline(now)
 	usesUnmeteredPaths := !needsMeteredPaths && s.hasUsablePath(costUnmetered) && (len(q.unacknowledged) > 0 || s.estimateCaptureRate(now) > 0)
 	d.isIdle = !needsMeteredPaths && !usesUnmeteredPaths
 	switch {
@@ -116,9 +118,13 @@ func (s *Sender) updateDeferral(now media.Instant) {
 	}
 }
 
+func (s *Sender) isOffline(now media.Instant) bool {
+	return !s.hasSession || now.Sub(s.clock.reportedUntil) > offlineTimeout
+}
+
 // markWatchedFrames makes the live frames of a woken sender due, so that the recording of what a dispatcher saw has no gaps.
 func (s *Sender) markWatchedFrames(now media.Instant, q *liveQueue, frames []*outgoingFrame) {
-	if s.deferral.reason == 0 || !s.deferral.isAwake || !s.hasSession || !q.series.IsBackfilled() || now.Sub(s.clock.reportedUntil) > demandTimeout {
+	if s.deferral.reason == 0 || !s.deferral.isAwake || !q.series.IsBackfilled() || s.isOffline(now) {
 		return
 	}
 	for _, frame := range frames {
@@ -163,12 +169,12 @@ func (q *backfillQueue) hasRequestedBacklog() bool {
 		(containsAny(q.backlog, q.requested) || slices.ContainsFunc(q.frames, func(frame *outgoingFrame) bool { return frame.isRequested }))
 }
 
-// hasUndeferredFrames reports whether any frame that no deferral applies to lacks its durable ack.
-func (q *backfillQueue) hasUndeferredFrames() bool {
+// hasUndeferredFootage reports whether a requested or due frame lacks its durable ack.
+func (q *backfillQueue) hasUndeferredFootage() bool {
 	for len(q.due) > 0 && !containsAny(q.unacknowledged, q.due[:1]) {
 		q.due = q.due[1:]
 	}
-	return len(q.due) > 0 || containsAny(q.unacknowledged, q.requested) || containsAny(q.unacknowledged, eventSequences[:])
+	return len(q.due) > 0 || containsAny(q.unacknowledged, q.requested)
 }
 
 func containsAny(set media.SequenceSet, ranges []media.SequenceRange) bool {

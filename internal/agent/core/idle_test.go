@@ -200,3 +200,17 @@ func TestIdleCameraHandshakesOnOneModem(t *testing.T) {
 		assert.Contains(t, []bond.PathState{bond.PathActive, bond.PathStandby}, bond.PathState(modem.State))
 	}
 }
+
+func TestOutageDuringARequestCostsLittleAndTheRequestGoesOnAfterIt(t *testing.T) {
+	f := newOnDemandFixture(t)
+	f.startIdleRun()
+	f.advanceTime(time.Minute)
+	f.requestFrames(1, 10*gopLength, 50*gopLength)
+	f.advanceUntil(time.Second, func() bool { return f.countReceived(10*gopLength, 50*gopLength) > 0 })
+	f.isOffline = true
+	f.advanceTime(20 * time.Second)
+	totals := f.measurePathBytes(func() { f.advanceTime(time.Minute) })
+	assert.Less(t, 8*(totals[0]+totals[1]+totals[2])/60, 3000)
+	f.isOffline = false
+	f.advanceUntil(10*time.Second, func() bool { return f.owner.IsUploaded(1) })
+}
