@@ -29,7 +29,7 @@ func (b *AddressBook) SetNodes(self control.NodeID, nodes []control.NodeInfo) {
 			continue
 		}
 		entry := entries[node.IngestAddress]
-		for _, alternative := range strings.Fields(node.IngestAlternatives) {
+		for alternative := range strings.FieldsSeq(node.IngestAlternatives) {
 			if len(entry.alternatives) < wire.MaxAlternatives && !slices.Contains(entry.alternatives, alternative) {
 				entry.alternatives = append(entry.alternatives, alternative)
 			}
