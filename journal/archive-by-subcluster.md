@@ -39,3 +39,8 @@ read a fifth of the archive. Nodes from before a restore now do not count. An in
 
 The removal of a subcluster's last node rebuilds the lowest subcluster's indexes from the log, and the evicted footage of both is `unavailable` meanwhile. All nodes
 still append to one key in etcd, now with a random pause after a conflict.
+
+## A check that looked obsolete
+
+The archive started only once no node was restarting and all were of a release that reads it. Both halves went with the support for mixed releases. Without the first, both holders
+uploaded the same frames in 15 of 24 runs of a test, against 1 of 24. That half is back. The duplicates also showed that sampling never chose the second of two objects with one end.

@@ -159,7 +159,11 @@ func (a *Archive) SampleObject(now media.Timestamp) error {
 			for sampled = range v.scanByEnd(prefixObject, camera, media.TimeRange{Start: start, End: allTimes.End}) {
 				break
 			}
-			a.suspects.addObject(sampled.ID, 0)
+			// Two holders that upload the same frames write objects with one end.
+			twins := slices.Collect(v.scanByEnd(prefixObject, camera, media.TimeRange{Start: sampled.ID.End, End: sampled.ID.End + 1}))
+			if len(twins) > 0 {
+				a.suspects.addObject(twins[rand.N(len(twins))].ID, 0)
+			}
 			return
 		}
 	})

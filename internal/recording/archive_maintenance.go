@@ -84,7 +84,7 @@ func (s *Service) runArchive(ctx context.Context) {
 		s.runArchiveTask(ctx, archiveTask{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return s.registerInstallations(ctx) }})
 	})
 	for _, task := range []archiveTask{
-		{"start the archive", pollInterval, true, func() bool { return true }, func() error { return a.Start(ctx, s.getClusterTime()) }},
+		{"start the archive", pollInterval, true, s.mayStartArchive, func() error { return a.Start(ctx, s.getClusterTime()) }},
 		// The errors of these two are those of a disk or an object, which have their own alarms.
 		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention, s.confirmArchived) }},
 		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) }},
@@ -132,6 +132,13 @@ func (s *Service) runArchiveTask(ctx context.Context, task archiveTask) {
 			s.maintenanceErrors.Delete(task.description)
 		}
 	}
+}
+
+// mayStartArchive reports whether the cluster had an archive before, or no node is restarting. Both holders of a frame would
+// upload it while they get the setting in turn.
+func (s *Service) mayStartArchive() bool {
+	view := s.latest.Load()
+	return s.getArchiveRevision() != 0 || view.participants != nil && !view.expectsNode
 }
 
 // isInLowestSubcluster reports whether no subcluster with a lower ID has a reachable node for recordings.

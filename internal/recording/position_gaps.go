@@ -84,11 +84,6 @@ func (s *Service) FindPositionGaps(ctx context.Context, cameras []media.CameraID
 	return gaps
 }
 
-// FindPositionGap is FindPositionGaps for one camera. It returns "" if there is no gap.
-func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
-	return s.FindPositionGaps(ctx, []media.CameraID{camera}, times)[camera]
-}
-
 // positionGapFinder answers one positionGapRequest.
 type positionGapFinder struct {
 	service    *Service

@@ -116,3 +116,8 @@ func TestCameraThatHasNeverConnectedMayHavePositions(t *testing.T) {
 	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return Camera{HasUnusedKey: true}, true }})
 	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, storetest.NewStream(1).Times(0, 100)))
 }
+
+// FindPositionGap is FindPositionGaps for one camera. It returns "" if there is no gap.
+func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
+	return s.FindPositionGaps(ctx, []media.CameraID{camera}, times)[camera]
+}
