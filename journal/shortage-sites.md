@@ -37,12 +37,14 @@ sample, so some nodes never started limits. The full queue also held heartbeats 
 | plus the queueing delay of heartbeats, and no verdict while a lane has a backlog | 89.9% | 321 | 39 | 92.6% |
 | plus a suspicion that follows the latest round trip | 99.996% | 2 | 0 | 86.9% |
 | plus 5 s for a verdict | 99.97% | 0 | 0 | 88.2% |
+| plus moving the replicas of watched cameras off the link | 99.93% | not counted | 21 | 98.9% |
 
 - The heartbeat signal alone gains nothing, because suspected peers give no samples. The longer suspicion was not run without the signal.
 - Without the backlog rule, the 17 Mbit/s case had 77%. Socket buffers keep the link full after the cameras have slowed down, which looked like a longer route.
 - With 1 s for a verdict, one node of nine still reached it, and sent unlimited for the rest of the run.
-- **The last column is a loss.** There the watched video alone about fills the link. False suspicions used to move cameras to the other two links, by accident. With a
-  low-rate track it is 97.0%. The real remedy is for placement to avoid a link that is short, which is not built.
+- At 17 Mbit/s the watched video alone about fills the link. False suspicions used to move cameras to the other two links, by accident, so ending them cost 8 points.
+  With a low-rate track it was 97.0%. Now a queue of 150 ms to all nodes of a site, for 1.5 s, makes the owners of watched cameras choose replicas in the third site.
+- **That gain is not certain.** On a second seed the run without those moves had 95.7%, and two runs with them had 92.8% and 96.9%. Feeds for viewers across the link still cross it.
 - A route that becomes over 120 ms longer now limits the unwatched cameras that cross it for 10 to 25 s.
 
 A site's internet link is tested only in the closed loop, because the simulator limits all sites together.

@@ -65,6 +65,9 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	if partner.IsOnlyDegraded() && !camera.isWatched() && !c.shouldShed(camera, own, partner, successor) {
 		return record.Pair{}
 	}
+	if partner.IsOnlyBehindCongestedLink(own) && !camera.isWatched() { // It would only congest the next link.
+		return record.Pair{}
+	}
 	canWait := !partner.Health.Stopping && !partner.Health.Degraded
 	if !c.checkOrSchedule(camera, camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
 		return record.Pair{}

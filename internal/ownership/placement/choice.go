@@ -21,7 +21,8 @@ type nodePair struct {
 // Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
 // no better one, so that live video goes on.
 const (
-	penaltySameDomain = 1 << iota
+	penaltyCongestedLink = 1 << iota
+	penaltySameDomain
 	penaltyDraining
 	penaltyDegraded
 	penaltyUnwritable
@@ -49,7 +50,15 @@ func (n *Node) PartnerPenalty(partner *Node) int {
 	if n.Info.FailureDomain != "" && n.Info.FailureDomain == partner.Info.FailureDomain {
 		return n.Penalty() + penaltySameDomain
 	}
+	if n.IsLinkCongested {
+		return n.Penalty() + penaltyCongestedLink
+	}
 	return n.Penalty()
+}
+
+// IsOnlyBehindCongestedLink reports whether n would be a fit partner but for the link between the two sites.
+func (n *Node) IsOnlyBehindCongestedLink(partner *Node) bool {
+	return n.PartnerPenalty(partner) == penaltyCongestedLink
 }
 
 // MoveLoad moves one camera between two pairs, either of which may be unassigned.
