@@ -240,3 +240,27 @@ voters has been absent and the last is not back. That change was reviewed separa
 Seed 93018 called 40 ms between two frames of a clone `never_captured`, while the enrolled device had a frame of that time in its backlog.
 A camera with a provisional device now claims no pause. Spans do not record their device, so the claim returns once that device is approved
 or the key is replaced.
+
+## Sites, consoles and upload policies
+
+    go test ./test/promises -run RandomScenarios -v -timeout 0 -parallel 2 -sites -seeds 1..16 -scale 0.2
+
+`-sites` selects a second generator, so old seeds keep their scenarios. It has 6 to 15 nodes in three sites, faults of whole sites and of their links,
+stops, new nodes or a power failure, consoles, alerts, backlogs, cameras that upload on demand, and footage requests.
+
+The checks below were written by the model that also wrote their counterparts in the simulator, so they are less independent than the
+others. They use other rules where that is possible. The simulator judges a timeline by which nodes held each frame, and this checker by the faults alone.
+
+| promise | checks |
+| --- | --- |
+| One site is one failure while copies are spread. | `replay_failed`, `replay_incomplete`, `revocation_incomplete`, which two faulty nodes of one site used to suspend |
+| An acknowledged alert reaches every console, and stays there. | `alert_lost`, **`alert_unacknowledged`**, **`console_disconnected`** |
+| A timeline's states are true. | `false_gap_state`, which here also covers `not_uploaded`, `never_captured`, `expired` and `unknown` |
+| A footage request completes, and then all of it replays. | **`request_incomplete`** |
+
+The first eight seeds found one fault, and it was the simulator's. `alert_unacknowledged` failed in four of them, always for a press just
+before or during a fault. The agent then has to read the alert back from its spool. It writes events into preallocated reserve files, and the emulated disk returned
+such a file's old zeros. We first suspected the takeover and the barrier that waits for the audit log; the agent's count of pending frames, which was 0, ruled those out.
+
+After that fix, seeds 1 to 16 passed at scale 0.2. So did four scenarios on 15 nodes: a site that stays dead while three nodes join, a site that returns with
+empty disks, one that returns with old disks, and an archive through a paused site, an outage and a dead site. The last showed that this checker ignored `archived`.

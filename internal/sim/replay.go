@@ -34,7 +34,7 @@ func (r *run) runReplayEvent(ctx context.Context, action plan.Action, replays []
 				return err
 			}
 			defer api.Close()
-			r.readUploadedReplay(ctx, api, r.history.Cameras[index].ID, replays[i])
+			r.readUploadedReplay(ctx, api, index, replays[i])
 			return nil
 		})
 	}
@@ -43,9 +43,11 @@ func (r *run) runReplayEvent(ctx context.Context, action plan.Action, replays []
 
 // readUploadedReplay reads again, as the console does, while the camera has uploaded nothing of the range. The first
 // read makes the cluster request the footage. replay gets the last read that the cluster answered.
-func (r *run) readUploadedReplay(ctx context.Context, api *client.Client, camera media.CameraID, replay *history.Replay) {
-	request := *replay
+func (r *run) readUploadedReplay(ctx context.Context, api *client.Client, cameraIndex int, replay *history.Replay) {
+	request, camera := *replay, r.history.Cameras[cameraIndex].ID
 	r.readReplay(ctx, api, camera, replay)
+	ctx, cancel := r.limitToRevocation(ctx, cameraIndex)
+	defer cancel()
 	isNotUploaded := func(gap history.ReplayedGap) bool { return gap.Reason == history.StateNotUploaded }
 	for len(replay.Frames) == 0 && slices.ContainsFunc(replay.Gaps, isNotUploaded) && r.waitWithinDrain(ctx, r.clock.now().Add(replayRepeatDelay)) {
 		next := request

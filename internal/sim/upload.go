@@ -85,12 +85,22 @@ func (r *run) prepareFootageRequests(action plan.Action) func(context.Context) e
 					return err
 				}
 				defer api.Close()
+				ctx, cancel := r.limitToRevocation(ctx, index)
+				defer cancel()
 				r.clock.pollUntil(ctx, r.plan.DrainEnd, retryDelay, func() bool { return r.fetchFootage(ctx, api, r.history.Cameras[index].ID, requests[i]) })
 				return nil
 			})
 		}
 		return group.Wait()
 	}
+}
+
+// limitToRevocation returns a context that also ends when the camera's key is revoked, after which it uploads nothing.
+func (r *run) limitToRevocation(ctx context.Context, cameraIndex int) (context.Context, context.CancelFunc) {
+	if revokeTime := r.plan.Cameras[cameraIndex].RevokeTime; revokeTime != media.Never {
+		return context.WithTimeout(ctx, revokeTime.Sub(r.clock.now()))
+	}
+	return context.WithCancel(ctx)
 }
 
 // fetchFootage requests the footage, waits until the cluster says that it is saved, and replays it. It reports whether

@@ -24,7 +24,7 @@ func checkAcknowledgedFramesReplay(h *History, report reportFunc) {
 
 func checkCopyCounts(h *History, report reportFunc) {
 	for f := range h.iterateFrames {
-		if f.ackedAt != never && f.copyCount < 2 {
+		if f.ackedAt != never && f.copyCount < 2 && !f.isArchived {
 			report("%v was acknowledged at %v in epoch %d and has %d copies, expected at least 2", f, f.ackedAt, f.ackEpoch, f.copyCount)
 		}
 	}

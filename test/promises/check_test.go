@@ -18,6 +18,7 @@ var checkCases = []struct {
 	{"acknowledged frame is not replayed", []string{"acknowledged_lost", "recording_gap"}, func(h *testHistory) { h.removeLines(3, 4, "final") }},
 	{"frame is never uploaded", []string{"recording_gap"}, func(h *testHistory) { h.removeLines(3, 4, "final", "ack") }},
 	{"one copy", []string{"under_replicated"}, func(h *testHistory) { h.lines["ack 3"]["copies"] = 1 }},
+	{"only in the archive", nil, func(h *testHistory) { maps.Copy(h.lines["ack 3"], object{"copies": 0, "archived": true}) }},
 	{"ack precedes send", []string{"false_acknowledgement"}, func(h *testHistory) { h.lines["ack 3"]["time_ns"] = 0 }},
 	{"ack names another sequence", []string{"false_acknowledgement"}, func(h *testHistory) { h.lines["ack 3"]["sequence"] = "9" }},
 	{"clone reuses a sequence", []string{"sequence_reused"}, func(h *testHistory) {

@@ -83,7 +83,7 @@ type frame struct {
 	ackSequence                 uint64
 	ackEpoch                    uint32
 	copyCount                   int
-	isInFinalReplay             bool
+	isInFinalReplay, isArchived bool
 	// recordedAt is the capture time in the final replay.
 	recordedAt time.Duration
 }

@@ -58,6 +58,7 @@ type line struct {
 	Estimated       bool          `json:"estimated"`
 	UncertaintyMs   uint32        `json:"uncertainty_ms"`
 
+	Archived  bool          `json:"archived"`
 	Site      int           `json:"site"`
 	Sites     [2]int        `json:"sites"`
 	Alert     int           `json:"alert"`
@@ -200,7 +201,7 @@ func (r *reader) addCameraLine(l *line) error {
 		}
 		f := d.frames[l.Frame]
 		if l.Type == "ack" {
-			f.ackedAt, f.ackSequence, f.ackEpoch, f.copyCount = l.Time, l.Sequence, l.Epoch, l.Copies
+			f.ackedAt, f.ackSequence, f.ackEpoch, f.copyCount, f.isArchived = l.Time, l.Sequence, l.Epoch, l.Copies, l.Archived
 			break
 		}
 		f.sentAt, f.sequence = l.Time, l.Sequence

@@ -67,7 +67,7 @@ func Evaluate(h *history.History, countBound BoundFunc) *Totals {
 		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
 	}
 	c.checkNodes()
-	c.checkConsoles()
+	c.checkConsoles(revocations)
 	c.Counts.Bottleneck.Utilization = h.BottleneckUtilization
 	for _, cell := range h.Cells {
 		c.Counts.Cells[cell.Name] = report.Cell{Utilization: cell.Utilization}

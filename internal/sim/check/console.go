@@ -22,12 +22,12 @@ type alertAbsence struct {
 }
 
 // checkConsoles measures the consoles' positions and alerts, and lists the alerts that they lack.
-func (c *checker) checkConsoles() {
+func (c *checker) checkConsoles(revocations map[media.CameraID]revocationTimes) {
 	c.Alerts.Acks = map[int]media.Instant{}
 	for index, alert := range c.history.Alerts {
 		if alert.Acknowledged != media.Never {
 			c.Alerts.Acks[index] = alert.Acknowledged
-		} else if alert.Camera != 0 {
+		} else if alert.Camera != 0 && revocations[alert.Camera].revokeRequested == media.Never {
 			c.Counts.Alerts.Unacknowledged++
 		}
 	}

@@ -46,6 +46,9 @@ func (c *cameraChecker) checkFootageRequests() {
 		}) {
 			completed = media.Never
 		}
+		if completed == media.Never && c.revokeRequested != media.Never {
+			continue
+		}
 		duration := c.completeAtEnd(completed).Sub(request.Requested)
 		c.Upload.RequestTime.Add(duration)
 		if request.Bound > 0 {
