@@ -44,6 +44,9 @@ On real nodes, with every node polled during faults, an index node that came bac
 streaming cameras were offline. It counted as merged because it had compared itself with the nodes that it reached, which were none. A comparison now holds only
 until a further index node is reachable. Callers also treat an absence as a failed call, and try that node last for 5 s.
 
+With the two links between one index node and the others cut, the cameras that those three owned read as offline on the other side for as long as the cut lasted, and their
+alerts would have been missing. Each index node had a working receiver, so none looked further. An index node now also sends to a node that reaches the index node that it misses.
+
 A restarted node opened alerts that had been acknowledged, in a test with random faults and a console on every node. It had read its own copy before its links were open, or
 compared itself only with an index node that was as empty. It now ignores older alerts for its first 10 s, and an index node must have compared itself with each one that it reaches.
 

@@ -182,6 +182,18 @@ func (node *testNode) Peers() (peers []mesh.PeerState) {
 	return peers
 }
 
+func (node *testNode) Links() []mesh.PeerState {
+	links := node.Peers()
+	for position, link := range links {
+		for _, other := range node.service.ListIndexNodes() {
+			if peer := node.network.getNode(link.Member.Node); peer != nil && peer.id != other && peer.IsReachable(other) {
+				links[position].Reaches = append(links[position].Reaches, other)
+			}
+		}
+	}
+	return links
+}
+
 // crossLink returns the process at the other end after half a round trip. A message that is lost fails after a second.
 func (node *testNode) crossLink(ctx context.Context, id mesh.NodeID) (*testNode, error) {
 	n := node.network

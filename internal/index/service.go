@@ -35,6 +35,7 @@ const receiverCheckInterval = 100 * time.Millisecond
 type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
+	Links() []mesh.PeerState
 	IsReachable(node mesh.NodeID) bool
 	GetNodeState(node mesh.NodeID) mesh.PeerState
 	OpenLink(node mesh.NodeID)

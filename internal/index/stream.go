@@ -187,6 +187,29 @@ func (s *Stream) chooseReceivers(senders map[mesh.NodeID]*sender) (receivers []m
 			addReceiver(node)
 		}
 	}
+	if slices.Contains(current.members, s.service.self) {
+		receivers = s.service.addIntermediaries(receivers, current.members)
+	}
+	return receivers
+}
+
+// addIntermediaries adds, for each of members that neither this node nor any of receivers reaches, a node that does. Only an
+// index node needs that: any other's changes reach a cut-off index node directly.
+func (s *Service) addIntermediaries(receivers, members []mesh.NodeID) []mesh.NodeID {
+	for _, member := range members {
+		if s.config.Mesh.IsReachable(member) {
+			continue
+		}
+		var intermediaries []mesh.NodeID
+		for _, link := range s.config.Mesh.Links() {
+			if link.Reachable && slices.Contains(link.Reaches, member) {
+				intermediaries = append(intermediaries, link.Member.Node)
+			}
+		}
+		if len(intermediaries) > 0 && !slices.ContainsFunc(intermediaries, func(node mesh.NodeID) bool { return slices.Contains(receivers, node) }) {
+			receivers = append(receivers, intermediaries[len(intermediaries)-1]) // The first nodes are often voters.
+		}
+	}
 	return receivers
 }
 

@@ -343,3 +343,15 @@ func TestCallReturnsToANodeThatWasSuspectedOnlyBriefly(t *testing.T) {
 		require.Equal(t, []mesh.NodeID{1, 2, 1}, attempts)
 	})
 }
+
+func TestChangesOfIndexNodesCrossCutLinksBetweenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := startNetwork(t, "abcabc")
+		n.cutLinks(3, 1, 2)
+		advanceTime(time.Second)
+		n.getNode(3).putValue(3, 1)
+		n.getNode(2).putValue(2, 1)
+		advanceTime(1500 * time.Millisecond)
+		n.requireValues(map[int]int{2: 1, 3: 1}, 1, 2, 3)
+	})
+}

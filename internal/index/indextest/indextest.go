@@ -87,8 +87,13 @@ func (m *CutMesh) IsReachable(node mesh.NodeID) bool {
 }
 
 // Peers implements index.Mesh.
-func (m *CutMesh) Peers() []mesh.PeerState {
-	peers := slices.Clone(m.Mesh.Peers())
+func (m *CutMesh) Peers() []mesh.PeerState { return m.applyCuts(m.Mesh.Peers()) }
+
+// Links implements index.Mesh.
+func (m *CutMesh) Links() []mesh.PeerState { return m.applyCuts(m.Mesh.Links()) }
+
+func (m *CutMesh) applyCuts(peers []mesh.PeerState) []mesh.PeerState {
+	peers = slices.Clone(peers)
 	for position := range peers {
 		peers[position].Reachable = m.IsReachable(peers[position].Member.Node)
 	}
