@@ -55,6 +55,13 @@ reachable, over IPv4, seven starts took at most 2.1 s, of which 1 s is the owner
   minute, a modem that passes only lookups costs 0.33 kbit/s. That first applied only while another modem had contact,
   and a camera whose cluster was unreachable paid 20.9 kbit/s.
 
+## Cost on ordinary links
+
+An independent emulator ran its 35 link models with six seeds of 45 s, all at once on a machine of 32 cores, alternately with the previous
+release. The mean on-time share was 91.5, 94.0 and 94.0% before, and 93.0, 93.3 and 94.0% after. The load was near the machine's limit, and
+the emulator marked most rows as late, so differences below about one point do not show. In the quietest pair of runs, no model was
+worse by more than 2.8 points or better by more than 2.0.
+
 ## Ports
 
 Stalls took over 26 source ports for each camera. A path now closes its least recently used port beyond 16. The first limit

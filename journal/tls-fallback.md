@@ -23,7 +23,7 @@ originals, and open five connections to other nodes. A path over TLS therefore a
 ## Measurements
 
 `go test ./test/networks -run - -bench . -benchtime 1x` runs six real agents on emulated links of 5 Mbit/s, with a round
-trip of 80 ms and 1% loss in each direction. [performance.md](../docs/performance.md) has the current figures.
+trip of 80 ms and 1% loss in each direction. [networks.md](../docs/networks.md#measured-figures) has the current figures.
 
 The congestion control decides the result. With one modem and 1.35 Mbit/s of video, in two runs on a busy machine:
 
@@ -33,7 +33,7 @@ The congestion control decides the result. With one modem and 1.35 Mbit/s of vid
 | TLS with BBR | 100 | 110-112 / 270-276 |
 | TLS with CUBIC | 88.8-92.1 | 461-576 / 1,589-1,681 |
 
-CUBIC's rate at this loss and round trip is about 1.8 Mbit/s by the Mathis formula, which leaves nothing for keyframes. The agent
+CUBIC's rate at this loss and round trip is about 1.8 Mbit/s by the Mathis formula, which leaves nothing for keyframes. With 1.5 Mbit/s it falls to 70%. The agent
 asks for BBR on its socket. An unprivileged process may choose only among the allowed algorithms, so the packaged services allow BBR
 before they start. CAP_NET_ADMIN would have done the same with far more privilege. Striping one path over several CUBIC connections
 would need no privilege, but each loss would then reorder the path by a round trip. That was not tried.
@@ -41,7 +41,7 @@ would need no privilege, but each loss would then reorder the path by a round tr
 Behind a tunnel that drops packets over 1,400 bytes without an ICMP error, the first version had no video at all. The agent now
 limits the segment size to an MTU of 1,280, which also binds the node.
 
-The search for UDP first backed off to 8 s, and a modem took up to 8.4 s to return. With three queries every 3 s it takes
-2.4 s at most, for 0.3 kbit/s.
+The search for UDP first backed off to 8 s, and a modem took up to 8.4 s to return. With three queries every 3 s it usually takes
+under 2.4 s, for 0.3 kbit/s.
 
 We had expected the capacity estimate to need a model of head-of-line blocking. It did not: the gap and the burst after it cancel in the average.
