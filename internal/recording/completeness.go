@@ -11,7 +11,7 @@ import (
 
 // absence describes the storage nodes of this subcluster that have not answered a query.
 type absence struct {
-	// nodes leaves out those whose footage has been evacuated.
+	// nodes leaves out those whose footage has been evacuated, and those that have never had any.
 	nodes       []control.NodeInfo
 	answerCount int
 	// isTransient is set if one that has not answered is not down.
@@ -23,7 +23,7 @@ type absence struct {
 func findAbsence[Response any](s *Service, view *clusterView, asked []control.NodeInfo, responses map[mesh.NodeID]Response) absence {
 	a := absence{answerCount: len(responses)}
 	for _, node := range asked {
-		if _, hasAnswered := responses[node.ID]; hasAnswered {
+		if _, hasAnswered := responses[node.ID]; hasAnswered || s.hasNeverRecorded(node) {
 			continue
 		}
 		if a.isTransient = a.isTransient || !s.outages.isDown(node.ID); !view.isEvacuated(node.ID) {
@@ -32,6 +32,11 @@ func findAbsence[Response any](s *Service, view *clusterView, asked []control.No
 	}
 	a.isOneDomain = s.isOneDomain(a.nodes)
 	return a
+}
+
+// hasNeverRecorded reports whether node has had no camera and no copy since it joined. An outdated or restored row proves nothing.
+func (s *Service) hasNeverRecorded(node control.NodeInfo) bool {
+	return node.Movable && !node.PredatesRestore && !s.hasUnconfirmedRestore.Load() && s.hasQuorum()
 }
 
 // isOneDomain reports whether absent has several nodes, all in one domain. Without a quorum it is false, since that

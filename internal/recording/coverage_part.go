@@ -38,7 +38,8 @@ func (s *Service) fetchCoveragePart(ctx context.Context, camera media.CameraID) 
 		part.Estimates = append(part.Estimates, response.Summary.Estimates...)
 		part.DeletedBefore = max(part.DeletedBefore, response.Summary.ExpiredBefore)
 		part.ArchiveRevision = max(part.ArchiveRevision, response.ArchiveRevision)
-		areAllCaughtUp, hasUnreadableDisk = areAllCaughtUp && response.IsCaughtUp, hasUnreadableDisk || response.HasUnreadableDisk
+		info, _ := s.nodes.Get(node)
+		areAllCaughtUp, hasUnreadableDisk = areAllCaughtUp && (response.IsCaughtUp || s.hasNeverRecorded(info)), hasUnreadableDisk || response.HasUnreadableDisk
 	}
 	// The archive itself says which of its frames are missing.
 	part.Missing = slices.Clone(part.Unreadable).Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)

@@ -135,7 +135,7 @@ func (s *Service) listStoredFootage(ctx context.Context) storedFootage {
 	}
 	silent := control.FilterNodes(nodes, func(node control.NodeInfo) bool {
 		response, hasAnswered := responses[node.ID]
-		return !hasAnswered || response.IsIncomplete
+		return !hasAnswered && !s.hasNeverRecorded(node) || response.IsIncomplete
 	})
 	if len(silent) > 0 {
 		inventories = append(inventories, view.catalog.Readable, view.catalog.Missing)

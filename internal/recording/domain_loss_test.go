@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/store"
@@ -45,6 +46,10 @@ func TestLossOfOneDomainHidesNothingWhoseCopiesWereSpread(t *testing.T) {
 	}
 	c.stopNodes(4, 5)
 	requireCompleteAnswers()
+
+	c.control.PutNode(control.NodeInfo{ID: 9, Name: "joined", FailureDomain: "a", Movable: true}) // It has not started yet.
+	requireCompleteAnswers()
+	c.commitOps(control.NodeSchema.DeleteOp("9"))
 
 	// The site stays dark after a power failure.
 	for index := range 4 {

@@ -118,7 +118,7 @@ func (m *monitor) updateOutsideCopies(ctx context.Context, previous catalog) boo
 func (m *monitor) updateLostDomain(result redundancy) (isOneDomain bool) {
 	var absent []control.NodeInfo
 	for _, node := range m.nodes {
-		if !node.isPresent && !node.isReleased {
+		if !node.isPresent && !node.isReleased && !m.service.hasNeverRecorded(node.info) {
 			absent = append(absent, node.info)
 		}
 	}
@@ -183,7 +183,7 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })
 	view.hasLocatedAll = isStable && lacksOneDomain && len(result.unlocated) == 0 &&
-		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return !m.hasWitness(node, result) })
+		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return !m.hasWitness(node, result) && !s.hasNeverRecorded(node.info) })
 	view.nodes, view.isLostDomainSpread = cloneNodeStates(m.allNodes), m.isLostDomainSpread
 	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
