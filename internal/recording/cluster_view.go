@@ -34,6 +34,8 @@ type clusterView struct {
 	isCaughtUp bool
 	// hasLocatedAll is set while one domain is absent, the catalogs have included its nodes, and all that they list is readable.
 	hasLocatedAll bool
+	// comparedLogs has the inventoryCursor.Log of each process whose inventory the round has compared.
+	comparedLogs []uint64
 	// isLostDomainSpread is that of the monitor.
 	isLostDomainSpread bool
 }

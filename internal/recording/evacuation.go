@@ -58,8 +58,15 @@ func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlist
 		unlisted.doubt = "it may share footage with nodes that are unreachable or have a failed disk: " + strings.Join(silentNames, ", ")
 	case !m.hasWitness(node, result):
 		unlisted.doubt, unlisted.isTransient = "no running node has a record of the footage that it holds", false
+	case !m.arePeersCurrent():
+		unlisted.doubt = blockerComparison
 	}
 	return unlisted
+}
+
+// arePeersCurrent reports whether every present node has had the chance to report the footage that this node lost before it started.
+func (m *monitor) arePeersCurrent() bool {
+	return !slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isPresent && !node.hasComparedSelf })
 }
 
 // hasWitness reports whether the catalog of a present node has included the footage of node.

@@ -17,6 +17,7 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
@@ -334,4 +335,17 @@ func TestDrainedAndStoppedNodesStayEvacuatedAfterARestartOfTheOthers(t *testing.
 	c.restartNode(1, c.nodes[1].storeConfig.FS)
 	c.waitForEvacuation(2)
 	c.waitForEvacuation(3)
+}
+
+func TestNodeWithANewDiskTrustsNoCatalogThatPredatesItsStart(t *testing.T) {
+	t.Parallel()
+	service := startCluster(t, 1, Config{}).nodes[0].Service
+	infos := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3, Draining: true}}
+	m := monitor{service: service}
+	for _, comparedLogs := range [][]uint64{nil, {service.inventoryLog.id}} {
+		m.applyResponses(infos, map[mesh.NodeID]inventoryResponse{
+			1: {}, 2: {Catalog: catalog{Nodes: []mesh.NodeID{1, 2, 3}}, ComparedLogs: comparedLogs},
+		})
+		require.Equal(t, comparedLogs != nil, m.updateEvacuation(m.nodes[2], redundancy{}, true).Evacuated)
+	}
 }

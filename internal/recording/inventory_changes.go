@@ -85,6 +85,8 @@ type inventoryResponse struct {
 	Archive               archiveReport
 	IsIncomplete          bool
 	IsVerificationPending bool
+	// ComparedLogs is clusterView.comparedLogs.
+	ComparedLogs []uint64
 	// SpareBytes is the result of spaceReserve.computeSpareBytes.
 	SpareBytes int64
 }
@@ -99,6 +101,9 @@ func (r inventoryResponse) applyTo(previous cameraTables) inventoryResponse {
 
 // inventoryLog numbers the changes of this node's cameraTables.
 type inventoryLog struct {
+	// id is the Log of every cursor.
+	id uint64
+
 	mutex  sync.Mutex
 	cursor inventoryCursor
 	// tables is immutable. changedAt has the version of the last change of each camera that it has ever had.
@@ -110,7 +115,8 @@ type inventoryLog struct {
 }
 
 func newInventoryLog() *inventoryLog {
-	return &inventoryLog{cursor: inventoryCursor{Log: rand.Uint64() | 1}, changedAt: map[media.CameraID]uint64{}}
+	id := rand.Uint64() | 1
+	return &inventoryLog{id: id, cursor: inventoryCursor{Log: id}, changedAt: map[media.CameraID]uint64{}}
 }
 
 // appendDifferences appends the cameras whose entries differ.
@@ -188,6 +194,7 @@ func (s *Service) handleInventory(ctx context.Context, cursor inventoryCursor) (
 	response.Subcluster, response.Disks, response.Archive = view.catalog.Subcluster, local.Disks(), s.buildArchiveReport()
 	response.Catalog = catalog{Nodes: view.catalog.Nodes, Released: view.catalog.Released, RepairedDisks: view.catalog.RepairedDisks}
 	response.IsIncomplete, response.IsVerificationPending = stored.IsIncomplete, verification.IsPending
+	response.ComparedLogs = view.comparedLogs
 	response.SpareBytes = s.reserve.computeSpareBytes(sumFreeBytes(response.Disks))
 	return response, nil
 }

@@ -151,6 +151,9 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 	if ctx.Err() != nil {
 		return nil, nil
 	}
+	for _, response := range responses {
+		view.comparedLogs = append(view.comparedLogs, response.Cursor.Log)
+	}
 
 	cameras, isAll := m.selectCameras(changed, previous.catalog)
 	if hasArchiveChanged := m.updateArchiveReports(view); m.updateOutsideCopies(ctx, previous.catalog) || hasArchiveChanged {
@@ -182,7 +185,7 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 	}
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })
-	view.hasLocatedAll = isStable && lacksOneDomain && len(result.unlocated) == 0 &&
+	view.hasLocatedAll = isStable && lacksOneDomain && m.arePeersCurrent() && len(result.unlocated) == 0 &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return !m.hasWitness(node, result) && !s.hasNeverRecorded(node.info) })
 	view.nodes, view.isLostDomainSpread = cloneNodeStates(m.allNodes), m.isLostDomainSpread
 	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
@@ -227,6 +230,7 @@ func (m *monitor) applyResponses(infos []control.NodeInfo, responses map[mesh.No
 		// Of a node that this process has never reached, it knows only what was saved or is reported.
 		node.isReleased = node.isReleased || node.current == nil && !isPresent && slices.Contains(released, info.ID)
 		node.applyResponse(info, response, isPresent)
+		node.hasComparedSelf = node.hasComparedSelf || info.ID == m.service.self || slices.Contains(response.ComparedLogs, m.service.inventoryLog.id)
 		node.isExpectedBack = !isPresent && info.IsServing() && time.Since(node.absentSince) < m.service.config.RepairDelay
 		if m.allNodes[i] = node; !node.mayHoldFootage() {
 			continue

@@ -32,6 +32,9 @@ type nodeState struct {
 	// for less than the repair delay.
 	isPresent, isExpectedBack bool
 	absentSince               time.Time
+	// hasComparedSelf is set once the node has compared its catalog with the inventory of this process. Until then, it does not
+	// report what this node has lost.
+	hasComparedSelf bool
 }
 
 func (n *nodeState) id() mesh.NodeID { return n.info.ID }
