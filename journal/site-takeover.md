@@ -40,6 +40,31 @@ machine, 738 watched cameras were committed 56 / 203 ms (median / last) after th
 
 **The start-up wait.** After a power failure with one site dark, takeovers waited 2 s for the absent nodes. The wait now ends when no node has arrived for 750 ms.
 
+## Real runs
+
+On a quiet machine of 32 cores. Figures are the peak picture age after the fault, p50 / p99 in ms.
+
+| scenario | data on | runs |
+| --- | --- | --- |
+| `region`, whose hung site has no leader | ext4 | 509 / 740, 569 / 814 |
+| `site-loss`, whose hung site has etcd's leader | ext4 | **1,584 / 2,294**, **1,990 / 2,767** |
+| its first 13 s, with a hang of 5 s | ext4 | **1,637 / 2,026**, **1,710 / 2,357**, 673 / 1,111 |
+| the same | tmpfs | 617 / 1,172, 660 / 1,149, 626 / 1,310 |
+
+The phases of the runs on tmpfs, in ms from the first suspicion, which comes about 250 ms after the fault:
+
+| step | half | last |
+| --- | --- | --- |
+| suspicions | 23-59 | 58-89 |
+| the election starts | | 78-84 |
+| the watched cameras' reads, which began before the suspicion, are answered | 160-165 | 169-180 |
+| about 350 watched cameras are committed | 190-214 | 222-462 |
+| about 980 others are committed | 276-334 | 370-593 |
+
+On ext4, all nodes' video shares one disk with etcd's log, at 750 MB/s. In both slow runs that we traced, the election started on time, and the first read was
+answered only after 775 and 987 ms. In one, a 4 kB `fdatasync` beside the nodes took 120-450 ms. In the other it took at most 14 ms, so we infer that the forced
+election failed and etcd's own timeout followed. An election that needs all four remaining voters is the weak step of this design, and no change in the coordinator shortens it.
+
 ## Wrong guesses
 
 - The first two changes raised the p99. A takeover that starts at the first suspicion finds the failed site's other nodes still reachable, and chose them as

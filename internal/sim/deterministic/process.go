@@ -75,7 +75,9 @@ func newProcess(n *node) *process {
 	p.hub, hubErr = fanout.New(fanout.Config{
 		Mesh: p, CacheBytes: unlimitedBytes, Now: p.getNow,
 		OnViewerWaiting: func(camera media.CameraID) {
-			p.reports = append(p.reports, coordinator.Report{Record: p.coordinator.Lookup(camera), HasWaitingViewer: true})
+			if current := p.coordinator.Lookup(camera); current != nil {
+				p.reports = append(p.reports, coordinator.Report{Record: current, HasWaitingViewer: true})
+			}
 		},
 		OnDemandChange: func(camera media.CameraID) { p.shards.ReviewCameras([]media.CameraID{camera}) },
 	})
