@@ -38,7 +38,7 @@ Heartbeats are pipelined, so distance alone causes no silence. It does matter in
 | --- | --- | --- |
 | slow nodes | By calculation, a distant site is over the margin of 100 ms for most of its peers, and counts as degraded. | The shortest round trip to another domain, up to 100 ms, is subtracted. |
 | requests to etcd | A commit takes up to three round trips, so after 60 ms every request went to a second voter too. | The wait adds three measured round trips. |
-| elections | The mesh's next change started a second election 110 ms after the first, before the vote request had arrived. | The caller waits for its member to leave the old leader. |
+| elections | The mesh's next change started a second election 110 ms after the first, before the vote request had arrived. | A repeat goes to the same candidate, which ignores it (stalling-voters.md). |
 
 The same run showed an older fault: a starting node deposed a healthy leader whose link had not yet completed a round trip. Only a process that was once
 reachable can now be lost.

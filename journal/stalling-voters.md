@@ -36,6 +36,14 @@ is paused. One run each, side by side on a busy host; the runs marked * had a si
 In the first row both votes had moved about 10 s after the first stall. The remaining peaks include the cameras of the stalling nodes themselves.
 540 ms is as good as 900, and costs less where only etcd's timeout helps, as at a restart of all nodes.
 
+## A forced election that fails
+
+With the longer timeout, a failed forced election costs 540 to 1,035 ms. One `site-loss` run on a disk shared with the video looked like that: the campaign began on time, and the
+first read returned after 775 ms. A voter can append the old leader's last entries after its log was read, and then refuses the candidate. That cause was not confirmed.
+
+Repeating the campaign blindly would cancel an election that only waits for a slow fsync. The logs are therefore read again every 100 ms, and the request goes to the same
+candidate, which ignores it while it campaigns, unless another log is newer. Its gain in `site-loss` was not measured.
+
 ## Two smaller causes in the same run
 
 - A node stopped reporting a slow peer while it suspected it. Each time that a stalling node returned, it therefore counted as healthy until the next heartbeats.

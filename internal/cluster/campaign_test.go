@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -84,4 +86,26 @@ func TestForcedElectionPicksACandidateThatCanWin(t *testing.T) {
 		require.Negative(precondition, laggingLog.LastEntry.Compare(currentLog.LastEntry), "entries arrived while the stream was reconnecting")
 	}, testTimeout, 200*time.Millisecond)
 	assert.Equal(t, current.config.Name, candidate.Load().config.Name)
+}
+
+func TestForcedElectionIsRepeatedUntilItHasAResult(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	var requestCount atomic.Int32
+	for _, n := range c.nodes {
+		n.interceptRequests(func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+			if r.URL.Path == campaignMethod.Path && requestCount.Add(1) == 1 {
+				r.Body = io.NopCloser(bytes.NewReader([]byte{1})) // In CBOR this is 1, the ID of no leader, so the member ignores it.
+			}
+			return w
+		})
+	}
+	// An ordinary election on a slow host can end an attempt early.
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		leader, followers := c.findLeader()
+		requestCount.Store(0)
+		require.NoError(attempt, followers[0].ReplaceUnhealthyLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }))
+		require.Greater(attempt, requestCount.Load(), int32(1))
+		require.NotEqual(attempt, leader.store.endpoints.local.Load().ID(), followers[0].store.endpoints.local.Load().LeaderID())
+	}, testTimeout, 200*time.Millisecond)
 }

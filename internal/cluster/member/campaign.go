@@ -13,12 +13,12 @@ func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }
 func (m *Member) LeaderID() uint64 { return m.server.Lead() }
 
 // StartElection makes this member a candidate at once, as the last step of a leadership transfer does. A slow
-// leader could not deliver that step in time. Raft is safe under an election at any moment.
+// leader could not deliver that step in time. Raft is safe under an election at any moment. The message
+// has no term, because server.Term is that of the last applied entry, which raft would ignore after a failed election.
 func (m *Member) StartElection(ctx context.Context) error {
 	return m.server.Process(ctx, &raftpb.Message{
 		Type: raftpb.MsgTimeoutNow.Enum(),
 		From: new(m.server.Lead()),
 		To:   new(uint64(m.server.MemberID())),
-		Term: new(m.server.Term()),
 	})
 }
