@@ -109,15 +109,15 @@ func (s *Sender) listActivePaths() {
 	s.paths = slices.DeleteFunc(slices.Clone(s.presentPaths), func(p *path) bool { return p.isDormant })
 }
 
-// buildKeepalive returns the probe of a dormant path, if one is due. After an unanswered one the interval starts short and doubles.
+// buildKeepalive returns the probe of a dormant path, if one is due. After an unanswered one the interval starts short and grows.
 func (s *Sender) buildKeepalive(now media.Instant, buffer []byte) (wire.Packet, bool) {
 	for _, p := range s.presentPaths {
 		if !p.isDormant {
 			continue
 		}
 		interval := KeepaliveInterval
-		if p.isStalled {
-			interval = min(max(p.lastPacketAt.Sub(p.stalledAt), wire.HeartbeatInterval), KeepaliveInterval)
+		if p.isStalled { // A silence that lasts starts a route search, which costs as much as a minute of heartbeats.
+			interval = min(max(p.lastPacketAt.Sub(p.stalledAt)/2, idleSearchInterval, p.delay), KeepaliveInterval)
 		} else if p.oldestDeparture != media.Never {
 			interval = wire.HeartbeatInterval
 		}

@@ -150,7 +150,7 @@ func BenchmarkIdleRate(b *testing.B) {
 			loss      float64
 			blocksUDP bool
 		}{
-			"IPv4": {serverIPv4, 0, false}, "IPv6": {serverIPv6, 0, false}, "TLS": {serverIPv4, 0, true},
+			"IPv4": {serverIPv4, 0, false}, "IPv6": {serverIPv6, 0, false}, "TLS": {serverIPv4, 0, true}, "TLS-IPv6": {serverIPv6, 0, true},
 			"IPv4-1%-loss": {serverIPv4, 0.01, false}, "IPv4-5%-loss": {serverIPv4, 0.05, false},
 		} {
 			v, modems := c.addUnwatchedVehicle(b, client.UploadOnDemand, 3, linkConfig{delay: cellularLink.delay, loss: network.loss, kbps: 3000}, network.nodeIP)

@@ -13,7 +13,7 @@ const (
 	// thus lock onto the receiver's cycle, and the position that they carry is new.
 	heartbeatTolerance = 100 * time.Millisecond
 	// tlsHeartbeatInterval makes up for the headers and acks of TCP and TLS, which double the cost of a heartbeat.
-	tlsHeartbeatInterval = 3 * wire.HeartbeatInterval / 2
+	tlsHeartbeatInterval = 17 * wire.HeartbeatInterval / 10
 	// soleHelloPathDuration is how long the handshake of an idle agent uses only one modem. A Hello costs as much as six heartbeats.
 	soleHelloPathDuration = 700 * time.Millisecond
 )
