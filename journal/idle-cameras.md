@@ -27,6 +27,12 @@ The kernel's counters on three modems, in kbit/s, over 120 s (`BenchmarkIdleRate
 | --- | --- | --- | --- | --- |
 | a heartbeat each second | 1.78 | 2.01 | 2.44 | 3.46 |
 | 1.5 s over TLS | 1.82 | 1.94 | 2.41 | 2.60 |
+| the same, in a later run | 1.80 | 4.24 | 2.41 | 2.61 |
+| 1.7 s over TLS, and a dormant path retries after 150 ms (3 runs) | 1.80-1.81 | 1.96-3.13 | 2.30-2.39 | 2.36-2.38 |
+| two losses within 2 s start no route search (3 runs) | 1.79-1.80 | 1.94-2.05 | 2.32-2.39 | 2.31-2.36 |
+
+A route search costs about 4 kB of lookups, and a single run often has none, so the first figures with loss were luck. TLS over IPv6 takes 2.9 kbit/s,
+but 3.5 in three of six runs. We have not found what adds those 9 kB.
 
 On separate hosts a storm of moves raised the mean to 3.14. A handshake cost an agent with three modems 2.5 kB beyond its heartbeats.
 Sending the first Hellos only on the path of the Reset makes that 1.2 kB. That change was measured in the core's tests, not again on those hosts.

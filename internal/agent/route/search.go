@@ -141,6 +141,8 @@ func (s *Search) EndSearch(provenUntil media.Instant) bool {
 func (s *Search) findRoundTime() media.Instant {
 	nextInterval := max(s.roundAt.Sub(s.changedAt), minRoundInterval)
 	switch {
+	case s.isSilent && s.roundAt <= s.changedAt && s.IsIdle: // Its packets are so few that two losses look intermittent.
+		return s.changedAt.Add(minRoundInterval)
 	case s.isSilent && s.roundAt <= s.changedAt:
 		return min(s.changedAt.Add(minRoundInterval), s.roundAt.Add(intermittentRoundInterval))
 	case s.isSilent && s.IsIdle:

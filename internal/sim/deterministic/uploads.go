@@ -32,6 +32,8 @@ type uploadControl struct {
 type completion struct {
 	wire.FootageRequest
 	acknowledged media.SequenceSet
+	// captureCount is the number of frames that existed by then. An offline run with a wrong clock can date later ones within the request.
+	captureCount int
 }
 
 // RunUploadSeed is RunSeed with on-demand cameras, viewers that come and go, footage requests, alerts and changes of policy.
@@ -116,7 +118,7 @@ func (s *Simulation) completeRequests() bool {
 			s.writeTrace("request %d of camera %d is complete", request.ID, c.id)
 			s.summary.CompletedRequests++
 			if c.isAgentEnrolled() { // A clone that enrolled first answers for its own spool.
-				c.upload.completions = append(c.upload.completions, completion{request, slices.Clone(c.acknowledged)})
+				c.upload.completions = append(c.upload.completions, completion{request, slices.Clone(c.acknowledged), len(c.captures)})
 			}
 			c.setRequests(slices.DeleteFunc(slices.Clone(c.upload.directive.Requests), func(open wire.FootageRequest) bool { return open == request }))
 		}
@@ -185,7 +187,7 @@ func (c *camera) checkCompletions(captures []capture) {
 				}
 			}))
 		}
-		for index, captured := range captures {
+		for index, captured := range captures[:min(completed.captureCount, len(captures))] {
 			if isAcknowledged, isInRequest := wasAcknowledged[uint32(index)]; captured.isRequired && isInRequest && !isAcknowledged {
 				c.sim.reportViolation("false_completion", "camera %d: request %d lacked the frame captured at %v", c.id, completed.ID, captured.at.Sub(0))
 			}
