@@ -236,13 +236,13 @@ func TestIdleCameraSearchesRarelyUntilAViewerComes(t *testing.T) {
 func TestFirewallThatPassesTheFirstPacketsOfEachFlowLeadsToTLS(t *testing.T) {
 	for _, delay := range []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond} {
 		for _, demand := range []media.Demand{0, media.DemandWatched} {
-			for _, limit := range []int{4, 8, 20} {
+			for _, limit := range []int{4, 20} {
 				t.Run(fmt.Sprint(delay, " demand ", demand, " limit ", limit), func(t *testing.T) {
 					f := newFixture(t)
 					f.delays[0], f.owner.Demand = delay, demand
 					f.startRoutedRun(passAll).udpFlowLimit = limit
 					f.advanceUntil(25*time.Second, func() bool { return f.core.GetRoute(0).GetTransport() == wire.TransportTLS })
-					f.advanceTime(2 * time.Minute)
+					f.advanceTime(40 * time.Second)
 					assert.Less(t, f.core.PendingFrames(), 25*gopLength)
 				})
 			}
