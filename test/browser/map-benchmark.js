@@ -45,8 +45,9 @@ async function moveMap(page) {
 }
 
 export async function measureMap({ cluster, page }) {
-  for (const unitCount of UNIT_COUNTS) {
-    await mockFleet(page, () => listMovingCameras(unitCount));
+  let unitCount = 0;
+  await mockFleet(page, () => listMovingCameras(unitCount));
+  for (unitCount of UNIT_COUNTS) {
     await page.goto(`${cluster.addresses[0]}/livez`);
     await signInWithLink(page, cluster, "/?cameras=1,2,3,4");
     await new Tile(page, 4).waitForMotion();

@@ -4,7 +4,7 @@ import { signInWithLink } from "./harness/browser.js";
 import { installProbes, printResult, timeAction } from "./harness/timing.js";
 
 const REPEAT_COUNT = 5;
-const CAMERA_COUNTS = [10, 4000, 40_000];
+const CAMERA_COUNTS = [10, 4000, 100_000];
 const CAMERAS_PER_HOLD = 20;
 const RECORDED_CAMERA_IDS = [1, 2, 3, 4, 5, 6];
 const ADMIN_PAGES = ["cameras", "holds", "retention", "users", "tokens", "audit", "cluster"];
@@ -42,7 +42,7 @@ export async function measureViews(context) {
   await installProbes(page);
   await signInWithLink(page, cluster);
   const pressKey = (key) => () => page.keyboard.press(key);
-  const fillSearch = (text) => () => page.locator("input[type=search]").fill(text);
+  const fillSearch = (text) => () => page.locator("input[type=search]").first().fill(text);
   for (const cameraCount of CAMERA_COUNTS) {
     await growFleet(cluster, cameraCount);
     const { cameras } = await cluster.requestJSON("GET", "/cameras");
@@ -51,14 +51,14 @@ export async function measureViews(context) {
       ...ADMIN_PAGES.map((id) => [`load /admin/#${id}`, createNavigation(context, `/admin/#${id}`), "tbody tr"]),
       ["load /admin/#account", createNavigation(context, "/admin/#account"), ".admin-page h1"],
       ["switch to holds", () => page.getByRole("link", { name: "Legal holds" }).click(), "tbody tr"],
-      ["search holds", fillSearch("case 10."), ".actions", "Showing 1 of 1 hold"],
+      ["search holds", fillSearch("case 10."), "tbody tr:only-child", "case 10."],
       ["switch to cameras", () => page.locator("a[href='#cameras']").click(), "tbody a"],
       ["search cameras", fillSearch("unit 214"), "tbody tr:only-child"],
-      ["check an import", () => page.getByText("Import CSV").click().then(() => page.getByLabel("CSV file").setInputFiles(sheet)), "dialog [role=status]"],
+      ["check an import", () => page.getByText("Import CSV").click().then(() => page.getByLabel("CSV file").setInputFiles(sheet)), "dialog [role=status]", "unchanged"],
       ["load the camera list", createNavigation(context, "/"), "[role=option]"],
       ["load a live feed", createNavigation(context, "/?cameras=1"), "canvas.drawn"],
       ["search the list", () => page.locator("[role=option]").first().waitFor().then(fillSearch("car 1")), ".camera-summary", " of "],
-      ["add the nearest cameras", () => page.locator("input[type=search]").blur().then(pressKey("n")), ".tile + .tile canvas.drawn"],
+      ["add the nearest cameras", () => page.locator("input[type=search]").first().blur().then(pressKey("n")), ".tile + .tile canvas.drawn"],
       ["show the modems", pressKey("m"), ".link-charts svg"],
       ["open the export form", pressKey("e"), "dialog form"],
     ], { cameras: cameraCount });
