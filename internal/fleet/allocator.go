@@ -21,6 +21,8 @@ type allocator struct {
 	// ResumeCount and SkippedAt are the arguments of the last skip. Earlier releases drop both.
 	ResumeCount int             `json:"resume_count,omitempty"`
 	SkippedAt   media.Timestamp `json:"skipped_at,omitzero"`
+	// IsReserved says that a large import is about to commit. It is advisory: the row's revision alone guards each commit.
+	IsReserved bool `json:"reserved,omitempty"`
 }
 
 var allocatorSchema = control.Schema[allocator]{Prefix: "fleet/allocator", Version: 1}

@@ -24,6 +24,8 @@ const (
 	// camerasPerCommit makes an import of this size atomic, in a commit of under 4 MiB.
 	camerasPerCommit     = 5000
 	maxReportedRowErrors = 1000
+	// minReservingCount is the number of changes from which an import reserves the allocator.
+	minReservingCount = 100
 )
 
 // Scope is the set of groups in which the caller may change cameras.
@@ -73,8 +75,14 @@ func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOp
 			return apierror.Errorf(apierror.Conflict,
 				"the cameras have changed since the preview, so nothing was imported; preview the file again")
 		}
+		if len(changes) >= minReservingCount {
+			if err := t.reserveAllocator(ctx); err != nil {
+				return err
+			}
+		}
 		for batch := range slices.Chunk(changes, camerasPerCommit) {
-			err := t.commitOps(ctx, r.buildOps(t, batch)...)
+			hasNextBatch := len(applied)+len(batch) < len(changes)
+			err := t.commitBatch(ctx, hasNextBatch, r.buildOps(t, batch)...)
 			if errors.Is(err, control.ErrConflict) && len(applied) > 0 {
 				return apierror.Errorf(apierror.Conflict, "another administrator changed the cameras during the import")
 			}

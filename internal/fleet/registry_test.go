@@ -135,11 +135,11 @@ func TestConcurrentNodesRegisterEachNameOnce(t *testing.T) {
 	require.Len(t, listRows(newRegistry(t, store)), nameCount)
 }
 
-// quorumLosingStore loses its quorum after each commit.
+// quorumLosingStore loses its quorum after each commit of cameras.
 type quorumLosingStore struct{ *controltest.Store }
 
 func (s quorumLosingStore) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
-	defer s.SetQuorum(false)
+	defer s.SetQuorum(len(ops) == 1)
 	return s.Store.Commit(ctx, ops...)
 }
 

@@ -3,11 +3,17 @@ package fleet
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
+
+// reservationTimeout is how long a reserved allocator may stay unchanged before another import takes it over.
+const reservationTimeout = 5 * time.Second
 
 // transaction commits changes that were planned against the registry at one revision.
 type transaction struct {
@@ -40,8 +46,37 @@ func (t *transaction) allocateID() media.CameraID {
 	return t.allocator.Value.LastID
 }
 
+// reserveAllocator lets concurrent imports compete with a commit of one row, and the losers wait. The voters replicate
+// a commit before they check its conditions, so conflicts of large commits would delay every other change, also a failover.
+// It returns control.ErrConflict if the allocator changes meanwhile.
+func (t *transaction) reserveAllocator(ctx context.Context) error {
+	if t.allocator.Value.IsReserved {
+		changed, revision := make(chan struct{}, 1), t.allocator.Revision
+		defer t.store.Watch(GetRevisionKey(), func(update control.Update) {
+			if slices.ContainsFunc(update.Entries, func(entry control.Entry) bool { return entry.Revision > revision }) {
+				wait.Notify(changed)
+			}
+		})()
+		select {
+		case <-changed:
+			return control.ErrConflict
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(reservationTimeout):
+		}
+	}
+	// The reservation changes no camera, so it has no audit event.
+	return t.commitBatch(control.WithOutbox(ctx, nil), true)
+}
+
 // commitOps may be called again after it succeeds.
-func (t *transaction) commitOps(ctx context.Context, ops ...control.Op) (err error) {
+func (t *transaction) commitOps(ctx context.Context, ops ...control.Op) error {
+	return t.commitBatch(ctx, false, ops...)
+}
+
+// commitBatch is commitOps that leaves the allocator reserved if isReserved is set.
+func (t *transaction) commitBatch(ctx context.Context, isReserved bool, ops ...control.Op) (err error) {
+	t.allocator.Value.IsReserved = isReserved
 	guard := allocatorSchema.PutOp("", t.allocator.Value).IfRevision(t.allocator.Revision)
 	t.allocator.Revision, err = t.store.Commit(ctx, append(ops, guard)...)
 	return err
