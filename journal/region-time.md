@@ -49,8 +49,6 @@ from another. Both were 100% on time with no violation, a failover peak of 774 m
 The median delay is within twice its limit. A takeover is five times its limit, with a short tail, on nodes that use a third of a core: it waits for suspicion and for etcd.
 The mesh is the largest single cost. Alerts took 1.75 s at p99 and a replay's first frame 1.2 s, both in clients whose node hung.
 
-A profile samples every 10 ms of a thread's CPU time. Its total for a lightly loaded node is noisy, and was lower here than the operating system's count, which `cost` uses.
-
 ## Three nodes
 
 `quarter-county` on tmpfs, alternating on the same machine, three runs each:

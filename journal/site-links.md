@@ -13,7 +13,7 @@ apart they took 20 cores, and no run finished.
 | `netem` on loopback or veth pairs, in a namespace | The test kernel has no `netem`. It has `htb` and `tbf`, which cannot delay. It would also need a namespace for each site. |
 | `TCP_TX_DELAY` or an eBPF departure time | Not tried. Both need the `fq` queueing discipline, which that kernel lacks too. |
 | A TUN device between sites | Not tried for sites. It would give the nodes' TCP a real round trip, but each byte would pass user space in packets, and a run would need a namespace. |
-| Proxies that work in batches (chosen) | See the cost below. |
+| Proxies that work in batches (chosen) | `region` at `--scale 0.5`, with 27 nodes: the simulator took 2.70 cores with no proxy, and 3.43 with sites 20 ms apart, at the same lag of under 6 ms at p99. One run each. |
 
 A worker owns an edge-triggered epoll set, and once a millisecond reads what is ready, asks the link models when it is due, and writes what
 is due. A message costs one read and one write, and wakes no thread. A worker with nothing in flight blocks, so idle test clusters cost nothing.
