@@ -65,6 +65,16 @@ On ext4, all nodes' video shares one disk with etcd's log, at 750 MB/s. In both 
 answered only after 775 and 987 ms. In one, a 4 kB `fdatasync` beside the nodes took 120-450 ms. In the other it took at most 14 ms, so we infer that the forced
 election failed and etcd's own timeout followed. An election that needs all four remaining voters is the weak step of this design, and no change in the coordinator shortens it.
 
+After forced elections got a retry, at commit 47bd68ce:
+
+| scenario | data on | peak picture age | other |
+| --- | --- | --- | --- |
+| `region` | ext4 | 481 / 883 | 7.83 cores |
+| `site-loss` | tmpfs | 668 / 1,022 | |
+| `site-loss` | ext4 | **2,134 / 3,017** | Invalid: the host was starved. The retry's gain on ext4 is therefore unknown. |
+| `county-failover` | tmpfs | 463 / 888, 456 / 1,091 | 395 and 396 cameras per core. A third run, on the starved host, was stopped after 150 s. |
+| the same at ee665e8, alternating | tmpfs | 470 / 1,100, 427 / 934, 451 / 909 | 384-391 cameras per core |
+
 ## Wrong guesses
 
 - The first two changes raised the p99. A takeover that starts at the first suspicion finds the failed site's other nodes still reachable, and chose them as
