@@ -71,7 +71,7 @@ func (s *Server) AuthenticateViewer(ctx context.Context, token string, source ne
 	return s.newViewerAccess(&call{server: s, source: remote.Addr(), principal: principal}, "RTSP"), err
 }
 
-// newViewerAccess returns the access of one connection. One goroutine must make all calls of OnView and OnViewEnd.
+// newViewerAccess returns the access of one connection. Calls of OnView and OnViewEnd must not overlap.
 func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 	endsByCamera := map[media.CameraID][]func(){}
 	var deniedCameras sync.Map
@@ -88,6 +88,11 @@ func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 				}
 			}
 			return err
+		},
+		Synchronize: func() {
+			ctx, cancel := context.WithTimeout(context.Background(), registrySyncTimeout)
+			defer cancel()
+			_ = s.Store.Sync(ctx) // Without a quorum, the last known state decides.
 		},
 		OnView: func(id media.CameraID) {
 			endsByCamera[id] = append(endsByCamera[id], c.auditViewing("footage.view", s.Fleet.GetCamera(id), auditDetail))

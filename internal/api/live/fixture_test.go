@@ -33,7 +33,9 @@ type fixture struct {
 	t         *testing.T
 	listeners map[string]*memoryListener
 	// deniedCamera is the camera that viewers may not see.
-	deniedCamera              atomic.Uint32
+	deniedCamera atomic.Uint32
+	// isDenialStale makes a synchronization end that denial.
+	isDenialStale             atomic.Bool
 	viewCount, endedViewCount atomic.Int64
 	// lacksQuorum is indexed by node.
 	lacksQuorum [4]atomic.Bool
@@ -44,6 +46,12 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{Cluster: cluster, t: t, listeners: map[string]*memoryListener{}}
 		access := live.Access{
 			Authorize: f.authorizeCamera,
+			Synchronize: func() {
+				if f.isDenialStale.Load() {
+					time.Sleep(50 * time.Millisecond)
+					f.deniedCamera.Store(0)
+				}
+			},
 			OnView:    func(media.CameraID) { f.viewCount.Add(1) },
 			OnViewEnd: func(media.CameraID) { f.endedViewCount.Add(1) },
 		}

@@ -46,11 +46,13 @@ type Config struct {
 	Registerer     prometheus.Registerer
 }
 
-// Access is what one authenticated viewer may do. No function may block.
+// Access is what one authenticated viewer may do. Only Synchronize may block.
 type Access struct {
 	// Authorize is called for each new subscription, and every second while it lasts. An error ends
 	// the subscription, and its text goes to the viewer.
 	Authorize func(media.CameraID) error
+	// Synchronize, unless it is nil, waits a limited time until Authorize reflects all earlier changes. A new subscription is refused only after it.
+	Synchronize func()
 	// OnView is called for each accepted subscription.
 	OnView func(media.CameraID)
 	// OnViewEnd is called once for each OnView, when that subscription ends.

@@ -38,6 +38,22 @@ func TestDeniedCameraIsRefusedAndEnded(t *testing.T) {
 	})
 }
 
+func TestCameraThatTheNodeLearnsOfLateIsNotRefused(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startCamera(1)
+		f.deniedCamera.Store(1)
+		f.isDenialStale.Store(true)
+		viewer := f.newViewer(lanKbps)
+		lateFeed, closedFeed := viewer.openFeed(1), viewer.openFeed(1)
+		time.Sleep(30 * time.Millisecond)
+		closedFeed.Close()
+		time.Sleep(time.Second)
+		require.NoError(t, lateFeed.Err())
+		assert.Equal(t, client.MarkLive, lateFeed.Mark())
+		assert.EqualValues(t, 1, f.viewCount.Load())
+	})
+}
+
 func TestSubscriptionLimitCountsOpenFeeds(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		viewer := f.newViewer(lanKbps)

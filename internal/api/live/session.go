@@ -44,6 +44,7 @@ type session struct {
 	socket  Socket
 	// frameTask sends new frames. replyTask does the same in the tick of a request or of timerTask.
 	frameTask, replyTask, timerTask *eventloop.Task
+	synchronizations                sync.WaitGroup
 
 	mutex     sync.Mutex // Guards the remaining fields, and is taken before the locks of the hub.
 	isStopped bool
@@ -56,6 +57,9 @@ type session struct {
 	feeds    map[fanout.SubscriptionID]*feed
 	limiters map[protocol.RequestType]*rate.Limiter
 
+	unconfirmed     map[fanout.SubscriptionID]*unconfirmedFeed
+	isSynchronizing bool
+
 	addresses                              []string
 	refreshedAt, noticesDueAt, ackDeadline media.Instant
 	// redirectAt is media.Never while this node can serve every feed.
@@ -64,14 +68,15 @@ type session struct {
 
 func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijacker, access Access) *session {
 	s := &session{
-		handler:    handler,
-		access:     access,
-		conn:       conn,
-		socket:     hijacker.socket,
-		writer:     recordWriter{stream: hijacker.stream, window: newWindow()},
-		feeds:      map[fanout.SubscriptionID]*feed{},
-		limiters:   map[protocol.RequestType]*rate.Limiter{},
-		redirectAt: media.Never,
+		handler:     handler,
+		access:      access,
+		conn:        conn,
+		socket:      hijacker.socket,
+		writer:      recordWriter{stream: hijacker.stream, window: newWindow()},
+		feeds:       map[fanout.SubscriptionID]*feed{},
+		unconfirmed: map[fanout.SubscriptionID]*unconfirmedFeed{},
+		limiters:    map[protocol.RequestType]*rate.Limiter{},
+		redirectAt:  media.Never,
 	}
 	for _, requestType := range []protocol.RequestType{protocol.RequestSubscribe, protocol.RequestUpdate, protocol.RequestUnsubscribe} {
 		s.limiters[requestType] = rate.NewLimiter(requestRate, requestBurst)
@@ -91,6 +96,7 @@ func (s *session) run(ctx context.Context) error {
 	defer stop()
 	readErr := s.socket.RunReader(eventloop.PhaseViewerRead, s.readRequests)
 	_ = s.conn.CloseNow()
+	s.synchronizations.Wait()
 	return cmp.Or(s.writeErr, readErr)
 }
 
@@ -217,11 +223,9 @@ func (s *session) handleRequest(request receivedRequest) error {
 			s.viewer.SetCapacity(request.receivedAt, s.meter.capacity)
 		}
 	case protocol.RequestUpdate:
-		s.viewer.SetOptions(request.receivedAt, request.Subscription, parseOptions(&request.Request))
+		s.updateFeed(request)
 	case protocol.RequestSubscribe:
-		if err := s.openFeed(request); err != nil {
-			s.endFeed(request.Subscription, err)
-		}
+		s.subscribe(request)
 	case protocol.RequestUnsubscribe:
 		s.closeFeed(request.Subscription)
 	default:
@@ -255,6 +259,7 @@ func (s *session) openFeed(request receivedRequest) error {
 }
 
 func (s *session) closeFeed(id fanout.SubscriptionID) {
+	delete(s.unconfirmed, id)
 	f := s.feeds[id]
 	if f == nil {
 		return

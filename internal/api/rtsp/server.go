@@ -212,7 +212,11 @@ func (s *server) openStream(
 		return refuseRequest(base.StatusUnauthorized, err.Error())
 	}
 	preauth.FindConn(conn.NetConn()).LiftLimits()
-	if err := f.access.Authorize(f.camera); err != nil {
+	if err = f.access.Authorize(f.camera); err != nil && f.access.Synchronize != nil {
+		f.access.Synchronize()
+		err = f.access.Authorize(f.camera)
+	}
+	if err != nil {
 		return refuseRequest(base.StatusNotFound, err.Error())
 	}
 	if !s.feedSlots.TryAcquire(1) {
