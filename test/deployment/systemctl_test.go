@@ -55,13 +55,18 @@ func stopUnit(unit string) error {
 	return os.Remove(getPIDFile(unit))
 }
 
-// readAssignments returns the NAME=VALUE lines of a file, which need not exist.
+// readAssignments returns the NAME=VALUE lines of a file, which need not exist. Each ExecStartPre adds a line to its value.
+// An optional one is left out, because it changes the kernel, which the test's namespaces share with their host.
 func readAssignments(path string) map[string]string {
 	text, _ := os.ReadFile(path)
 	assignments := map[string]string{}
 	for line := range strings.Lines(string(text)) {
-		if name, value, ok := strings.Cut(line, "="); ok && name[0] != '#' {
+		switch name, value, ok := strings.Cut(line, "="); {
+		case !ok || name[0] == '#':
+		case name != "ExecStartPre":
 			assignments[name] = strings.Trim(value, "\"\n")
+		case !strings.HasPrefix(value, "-"):
+			assignments[name] += strings.TrimPrefix(value, "+")
 		}
 	}
 	return assignments
@@ -70,7 +75,7 @@ func readAssignments(path string) map[string]string {
 func startUnit(unit string) error {
 	settings := readAssignments("/usr/lib/systemd/system/" + unit + ".service")
 	script := `install -d -o "$USER" -m 700 "$STATE_DIRECTORY"` + "\n"
-	script += strings.TrimPrefix(settings["ExecStartPre"], "+") + "\n"
+	script += settings["ExecStartPre"] + "\n"
 	script += fmt.Sprintf(`exec setpriv --reuid "$USER" --regid "$USER" --init-groups %s >>/var/log/%s.log 2>&1`, settings["ExecStart"], unit)
 	socketName := fmt.Sprintf("@notify-%d", os.Getpid())
 	command := exec.Command("sh", "-e", "-c", script)
