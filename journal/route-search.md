@@ -62,6 +62,9 @@ release. The mean on-time share was 91.5, 94.0 and 94.0% before, and 93.0, 93.3 
 the emulator marked most rows as late, so differences below about one point do not show. In the quietest pair of runs, no model was
 worse by more than 2.8 points or better by more than 2.0.
 
+A later run on a quiet machine had both releases side by side, twelve models at a time, with four seeds of 45 s and an emulator lag under 1 ms at p99. The means were 94.75%
+before and 94.62% after. Of the 35 models, 20 were equal, 10 lower and 5 higher; the largest changes were -3.6 and +3.3 points, both with a round trip of 2.5 s.
+
 ## Ports
 
 Stalls took over 26 source ports for each camera. A path now closes its least recently used port beyond 16. The first limit
