@@ -17,6 +17,7 @@ export default [
       "no-restricted-properties": [
         "error",
         ...markupSinks.map((property) => ({ property, message: "Use createElement, which keeps text as text." })),
+        { property: "routeWebSocket", message: "Use mockWebSocket, which leaves the other sockets native." },
       ],
     },
   },

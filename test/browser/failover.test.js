@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
+import { mockWebSocket } from "./harness/websocket.js";
 
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
@@ -66,7 +67,7 @@ test("live video moves after a no_quorum notice only if another node has a quoru
   const page = await openTestPage(t, browser, { serviceWorkers: "block" });
   /** The sockets that the page has used. It closes the others of a staggered attempt unused. */
   const sockets = [];
-  await page.routeWebSocket(/live$/, (socket) => {
+  await mockWebSocket(page, "/live", (socket) => {
     const body = Buffer.from(JSON.stringify({ type: "no_quorum" }));
     const timer = setInterval(() => socket.send(Buffer.from([2, 0, 0, 0, body.length, ...body])), 50);
     t.after(() => clearInterval(timer));

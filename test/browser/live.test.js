@@ -5,6 +5,7 @@ import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } fr
 import { Cluster } from "./harness/cluster.js";
 import { readPixel, startScreencast } from "./harness/screencast.js";
 import { Tile } from "./harness/tile.js";
+import { mockWebSocket } from "./harness/websocket.js";
 
 const HOUR_MS = 3_600_000;
 const MAX_FAILOVER_FREEZE_MS = 1500;
@@ -216,7 +217,7 @@ test("a subscription resumes from the highest epoch and sequence that it receive
   const page = await openTestPage(t, browser);
   const encodePosition = (epoch, sequence) => Object.assign(Buffer.alloc(71), { 0: 1, 4: 66, 8: 1, 12: epoch, 33: 1, 42: sequence });
   const requests = [];
-  await page.routeWebSocket(/\/live$/, (socket) => socket.onMessage((message) => {
+  await mockWebSocket(page, "/live", (socket) => socket.onMessage((message) => {
     requests.push(JSON.parse(message));
     socket.send(Buffer.concat([encodePosition(5, 9), encodePosition(4, 8)]));
     socket.close();

@@ -6,6 +6,7 @@ import { after, test } from "node:test";
 import { launchBrowser, openTestPage, readUrl, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
 import { mockFleet } from "./harness/mock-fleet.js";
+import { mockWebSocket } from "./harness/websocket.js";
 
 const MAX_TILE_ZOOM = 12;
 /** Exceeds the delay after which the console repeats a read on another node. */
@@ -138,7 +139,7 @@ test("every camera state of the OpenAPI document has a label and a filter, and c
 
 test("figures that are unknown are not shown as zero", async (t) => {
   const page = await openTestPage(t, browser);
-  await page.routeWebSocket("**/api/v1/camera-view", (socket) => socket.close());
+  await mockWebSocket(page, "/camera-view", (socket) => socket.close());
   await signInWithLink(page, cluster);
   await page.getByText("not up to date").waitFor();
   assert.doesNotMatch(await page.locator(".camera-summary").textContent(), /0 cameras/);

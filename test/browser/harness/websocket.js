@@ -1,0 +1,16 @@
+/**
+ * Lets handler stand in for the server of each WebSocket whose path ends with pathSuffix. All other sockets stay native:
+ * Playwright's mock would still connect one that the page closes early, and then throw in the page at its first message.
+ */
+export async function mockWebSocket(page, pathSuffix, handler) {
+  await page.addInitScript(() => {
+    window.NativeWebSocket = WebSocket;
+  });
+  // eslint-disable-next-line no-restricted-properties
+  await page.routeWebSocket(`**${pathSuffix}`, handler);
+  await page.addInitScript((suffix) => {
+    window.WebSocket = new Proxy(WebSocket, {
+      construct: (MockWebSocket, [url, protocols]) => new (String(url).endsWith(suffix) ? MockWebSocket : window.NativeWebSocket)(url, protocols),
+    });
+  }, pathSuffix);
+}
