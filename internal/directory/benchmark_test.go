@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -84,6 +86,24 @@ func BenchmarkState(b *testing.B) {
 			s.node.runTick()
 		}
 		b.ReportMetric(float64(len(data))/1e6, "MB")
+	})
+	b.Run("one of 60 nodes falls silent and returns", func(b *testing.B) {
+		const nodeCount = 60
+		for node := range nodeCount {
+			owner := newPublisher(mesh.ProcessID(1000 + node))
+			statuses := slices.Clone(s.statuses[node*connectedCount/nodeCount : (node+1)*connectedCount/nodeCount])
+			for position := range statuses {
+				statuses[position].LastContact = statuses[position].LastContact.Add(time.Millisecond)
+			}
+			changed, _ := owner.collectChanges(statuses)
+			s.node.storeParts(changed)
+		}
+		for b.Loop() {
+			for _, age := range []time.Duration{0, time.Minute} {
+				s.node.storeParts([]partEntry{{Key: newPartKey(mesh.NodeID(2), partHeartbeat), Value: &part{Time: s.node.getClusterTime().Add(-age), Process: 1000}}})
+				s.node.maintainRows()
+			}
+		}
 	})
 	b.Run("the consoles of one node, from the start", func(b *testing.B) {
 		var request followRequest

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -144,16 +145,27 @@ func (d *Directory) buildConditions(isIndexNode, hasQuorum bool) *conditions {
 
 func (d *Directory) setConditions(next *conditions) {
 	previous := d.conditions.Swap(next)
-	isGeneral := next.hasQuorum != previous.hasQuorum || !slices.Equal(next.runningMembers, previous.runningMembers)
-	if d.rows == nil || !isGeneral && slices.Equal(next.unheardNodes, previous.unheardNodes) {
+	if d.rows == nil {
 		return
 	}
-	for camera, known := range d.rows.rows {
-		if owned := known.owned; owned != nil && owned.IsAssigned() &&
-			(isGeneral || slices.Contains(next.unheardNodes, owned.Owner.Node) != slices.Contains(previous.unheardNodes, owned.Owner.Node)) {
+	// An index node that lags sees nodes fall silent and return. Visiting the fleet for each would keep it lagging.
+	nodes := listDifferences(previous.unheardNodes, next.unheardNodes)
+	for _, member := range listDifferences(previous.runningMembers, next.runningMembers) {
+		nodes = append(nodes, member.Node)
+	}
+	if next.hasQuorum != previous.hasQuorum {
+		nodes = slices.Collect(maps.Keys(d.rows.memberCameras))
+	}
+	for _, node := range nodes {
+		for camera := range d.rows.memberCameras[node] {
 			d.noteStatusChange(camera)
 		}
 	}
+}
+
+// listDifferences returns the elements that are in only one of a and b.
+func listDifferences[Element comparable](a, b []Element) []Element {
+	return slices.DeleteFunc(slices.Concat(a, b), func(element Element) bool { return slices.Contains(a, element) && slices.Contains(b, element) })
 }
 
 // refreshRows builds the rowSet, or updates its outdated rows. The caller holds the write lock.
@@ -181,7 +193,7 @@ func (d *Directory) refreshRows() {
 
 func (d *Directory) replaceRow(camera *fleet.Camera) {
 	owned, _ := d.config.LookupRecord(camera.ID)
-	d.rows.putRow(camera, d.summarizeCamera(camera.ID, owned)).owned = owned
+	d.rows.setRecord(d.rows.putRow(camera, d.summarizeCamera(camera.ID, owned)), owned)
 }
 
 // noteStatusChange is the table's onChange. The parts of one camera arrive together, and are summarized once.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
@@ -99,6 +100,8 @@ type rowSet struct {
 	rows          map[media.CameraID]*row
 	groups        map[string]*group
 	grid          grid
+	// memberCameras has the cameras whose record names each node.
+	memberCameras cameraIndex[mesh.NodeID]
 	// limited has the rows with a finite spoolMinutes, and overBudget those with a modem past its budget.
 	limited, overBudget map[*row]struct{}
 	// sorted has the rows in the order of the registry's list.
@@ -109,7 +112,7 @@ type rowSet struct {
 func newRowSet() *rowSet {
 	return &rowSet{
 		identity: rand.Uint64(), rows: map[media.CameraID]*row{}, groups: map[string]*group{}, grid: grid{},
-		limited: map[*row]struct{}{}, overBudget: map[*row]struct{}{},
+		memberCameras: cameraIndex[mesh.NodeID]{}, limited: map[*row]struct{}{}, overBudget: map[*row]struct{}{},
 	}
 }
 
@@ -145,6 +148,24 @@ func (s *rowSet) setSummary(known *row, next Summary) {
 	setMembership(s.overBudget, known, next.overBudget)
 }
 
+// setRecord replaces the ownership record of known. owned may be nil.
+func (s *rowSet) setRecord(known *row, owned *record.Record) {
+	for _, member := range listMembers(known.owned) {
+		s.memberCameras.removeCamera(member.Node, known.camera.ID)
+	}
+	known.owned = owned
+	for _, member := range listMembers(owned) {
+		s.memberCameras.addCamera(member.Node, known.camera.ID)
+	}
+}
+
+func listMembers(owned *record.Record) []mesh.Member {
+	if owned == nil || !owned.IsAssigned() {
+		return nil
+	}
+	return []mesh.Member{owned.Owner, owned.Replica}
+}
+
 func setMembership(set map[*row]struct{}, member *row, isMember bool) {
 	if isMember {
 		set[member] = struct{}{}
@@ -171,6 +192,7 @@ func (s *rowSet) removeRow(camera media.CameraID) {
 		return
 	}
 	s.removeUnit(removed)
+	s.setRecord(removed, nil)
 	removed.group.totals.addSummary(&removed.Summary, -1)
 	if removed.group.cameraCount--; removed.group.cameraCount == 0 {
 		delete(s.groups, removed.group.name)

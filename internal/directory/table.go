@@ -22,6 +22,8 @@ type table struct {
 	heartbeats map[mesh.NodeID]*part
 	// heardProcesses has the node of each process with a recent heartbeat. Only such a process's cameras are connected.
 	heardProcesses map[mesh.ProcessID]mesh.NodeID
+	// connectedCameras has the cameras that each process has last reported as connected.
+	connectedCameras cameraIndex[mesh.ProcessID]
 	// orphanReporters has, for a camera, the cameras whose devices report a backlog of it.
 	orphanReporters map[media.CameraID][]media.CameraID
 	// onChange is called for each camera whose result of getStatus may have changed.
@@ -31,7 +33,7 @@ type table struct {
 func newTable(onChange func(media.CameraID)) *table {
 	return &table{
 		entries: map[media.CameraID]*entry{}, heartbeats: map[mesh.NodeID]*part{}, heardProcesses: map[mesh.ProcessID]mesh.NodeID{},
-		orphanReporters: map[media.CameraID][]media.CameraID{}, onChange: onChange,
+		connectedCameras: cameraIndex[mesh.ProcessID]{}, orphanReporters: map[media.CameraID][]media.CameraID{}, onChange: onChange,
 	}
 }
 
@@ -49,6 +51,9 @@ func (t *table) setPart(key partKey, value *part) {
 		known = &entry{}
 		t.entries[camera] = known
 	}
+	if kind == partContact {
+		t.indexContact(camera, known.parts[kind], value)
+	}
 	if kind >= partAgent {
 		previous := known.listOrphanedBacklogs()
 		known.parts[kind] = value
@@ -63,6 +68,20 @@ func (t *table) setPart(key partKey, value *part) {
 		delete(t.entries, camera)
 	}
 	t.onChange(camera)
+}
+
+// indexContact follows the replacement of a partContact. Either may be nil.
+func (t *table) indexContact(camera media.CameraID, previous, next *part) {
+	wasConnected, isConnected := previous != nil && previous.Connected, next != nil && next.Connected
+	if wasConnected && isConnected && previous.Process == next.Process {
+		return
+	}
+	if wasConnected {
+		t.connectedCameras.removeCamera(previous.Process, camera)
+	}
+	if isConnected {
+		t.connectedCameras.addCamera(next.Process, camera)
+	}
 }
 
 func (t *table) replaceOrphans(reporter media.CameraID, previous, next []wire.OrphanedBacklog) {
@@ -101,11 +120,8 @@ func (t *table) updateHeardProcesses(now media.Timestamp) {
 			t.heardProcesses[heartbeat.Process], changed[heartbeat.Process] = node, true
 		}
 	}
-	if len(changed) == 0 {
-		return
-	}
-	for camera, known := range t.entries {
-		if contact := known.parts[partContact]; contact != nil && contact.Connected && changed[contact.Process] {
+	for process := range changed {
+		for camera := range t.connectedCameras[process] {
 			t.onChange(camera)
 		}
 	}
