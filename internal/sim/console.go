@@ -111,8 +111,8 @@ func (c *console) applyAlertUpdate(update client.AlertUpdate, isConnected bool, 
 	}
 }
 
-// followCameras reads one stream of the camera list's first page and the area's units until it fails. The first update
-// replaces the positions of the previous stream.
+// followCameras reads one stream of the camera list's first page and the area's units until it fails. As in the
+// browser, the positions of the previous stream stay, and grow older, until the new one is complete.
 func (c *console) followCameras(ctx context.Context, api *client.Client) {
 	area := c.plan.Area
 	view := client.NewConsoleView(client.Area{West: area.West, South: area.South, East: area.East, North: area.North}, nil)
@@ -122,7 +122,9 @@ func (c *console) followCameras(ctx context.Context, api *client.Client) {
 			return
 		}
 		c.mutex.Lock()
-		c.positionTimes = positionTimes
+		if update.Complete {
+			c.positionTimes = positionTimes
+		}
 		for _, id := range update.RemovedUnits {
 			delete(positionTimes, names[id])
 		}
