@@ -22,6 +22,8 @@ type camera struct {
 	isCapturing   bool
 	// isChangingKey is set from the start of a revocation or rotation until the agent has the new key.
 	isChangingKey bool
+	// onPromise, if set, is called once, when a process next promises a higher epoch.
+	onPromise func(*node)
 
 	// captures is indexed by the number at the start of each payload.
 	captures     []capture

@@ -56,15 +56,21 @@ func (c *controlStore) swapRecord(proposal *record.Record) bool {
 	if previous != nil && previous.Revision != op.ExpectedRevision {
 		return false
 	}
-	committed, err := record.Decode(control.Entry{Key: op.Key, Value: op.Value, Revision: control.Revision(len(c.log) + 1)})
-	if !c.sim.requireSuccess(err) {
-		return false
-	}
-	c.records[committed.Camera], c.log = committed, append(c.log, committed)
-	if previous != nil {
+	committed := c.putRecord(op.Key, op.Value)
+	if previous != nil && committed != nil {
 		c.sim.checkRecordChange(previous, committed)
 	}
-	return true
+	return committed != nil
+}
+
+// putRecord stores value with no condition. It returns nil if value is malformed.
+func (c *controlStore) putRecord(key string, value []byte) *record.Record {
+	committed, err := record.Decode(control.Entry{Key: key, Value: value, Revision: control.Revision(len(c.log) + 1)})
+	if !c.sim.requireSuccess(err) {
+		return nil
+	}
+	c.records[committed.Camera], c.log = committed, append(c.log, committed)
+	return committed
 }
 
 func (c *controlStore) drawLatency() time.Duration {

@@ -34,7 +34,7 @@ var faults = []fault{
 	{"stall lane", 3, (*Simulation).stallLane},
 	{"degrade", 2, (*Simulation).degradeNode},
 	{"lose heartbeats", 3, (*Simulation).loseHeartbeats},
-	{"hide records from pair", 3, func(s *Simulation, _ *node) func() { return s.drawCamera().hideRecordsFromPair() }},
+	{"hide records from pair", 3, func(s *Simulation, _ *node) func() { return s.hideRecords(s.drawCamera().getMemberNodes()) }},
 
 	{"quorum loss", 2, func(s *Simulation, _ *node) func() { return raiseCounters(&s.control.outages) }},
 	{"ambiguous commits", 2, func(s *Simulation, _ *node) func() { return raiseCounters(&s.control.ambiguousPeriods) }},
@@ -62,6 +62,14 @@ func raiseCounters(counters ...*int) (lower func()) {
 	return func() {
 		for _, counter := range counters {
 			*counter--
+		}
+	}
+}
+
+func combineEnds(ends ...func()) (endAll func()) {
+	return func() {
+		for _, end := range ends {
+			end()
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 
 // Send models mesh.Mesh.Send.
 func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
-	if slices.Contains(coordinator.MessageKinds, kind) && p.losesAnnouncements {
+	if slices.Contains(coordinator.MessageKinds, kind) && p.losesAnnouncements || p.sim.messageLosses > 0 && p.sim.drawBool(messageLossRatio) {
 		return true
 	}
 	data := slices.Concat(parts...)

@@ -63,14 +63,13 @@ func (c *camera) getMemberNodes() []*node {
 	return nil
 }
 
-// hideRecordsFromPair delays every record and seal request for the camera's members, which otherwise
-// keep working. Only a completed seal can then stop their epoch.
-func (c *camera) hideRecordsFromPair() func() {
+// hideRecords delays every record, proposal and seal request for members, which otherwise keep working.
+func (s *Simulation) hideRecords(members []*node) func() {
 	var counters []*int
 	var links []*link
-	for _, member := range c.getMemberNodes() {
+	for _, member := range members {
 		counters = append(counters, &member.watchStalls)
-		for _, sender := range c.sim.nodes {
+		for _, sender := range s.nodes {
 			l := sender.getLink(member)
 			links, counters = append(links, l), append(counters, &l.lanes[0].stalls, &l.recordDelays)
 		}

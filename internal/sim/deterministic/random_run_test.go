@@ -31,6 +31,13 @@ func TestRandomSiteFaults(t *testing.T) {
 	}
 }
 
+func TestRandomMemberFaults(t *testing.T) {
+	total := runSeeds(t, *seedCount, RunMemberSeed)
+	if *seedCount >= defaultSeedCount {
+		assert.NotZero(t, total.UnsealedEpochs)
+	}
+}
+
 func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summary, error)) (total Summary) {
 	var trace io.Writer
 	if *seedCount == 1 {
@@ -55,6 +62,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 			total.OpenedLinks += summary.OpenedLinks
 			total.CompletedRequests += summary.CompletedRequests
 			total.Revocations += summary.Revocations
+			total.Restores += summary.Restores
 			total.AcknowledgedFrames += summary.AcknowledgedFrames
 			for series := range media.SeriesCount {
 				total.DeliveredFrames[series] += summary.DeliveredFrames[series]
@@ -70,7 +78,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed, RunUploadSeed} {
+	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed, RunUploadSeed, RunMemberSeed, RunMemberSeed} {
 		first, err := runSeed(uint64(seed), nil)
 		require.NoError(t, err)
 		second, err := runSeed(uint64(seed), nil)

@@ -66,6 +66,8 @@ type Simulation struct {
 	degradedNode *node
 	// onCommitRequest, if set, is called once, between the next seal and its compare-and-swap.
 	onCommitRequest func(*node)
+	// messageLosses counts the overlapping faults that drop mesh messages at random.
+	messageLosses int
 	// err is the first violation. It stops the run.
 	err error
 }
@@ -76,7 +78,7 @@ type Summary struct {
 	EpochChanges, UnsealedEpochs uint64
 	// Evacuations counts the cameras that changed their subcluster, and OpenedLinks the links that were opened on demand.
 	Evacuations, OpenedLinks uint64
-	Revocations              uint64
+	Revocations, Restores    uint64
 	AcknowledgedFrames       uint64
 	CompletedRequests        uint64
 	// DeliveredFrames and Gaps are indexed by series.

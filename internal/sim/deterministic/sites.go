@@ -113,11 +113,7 @@ func applyToNodes(nodes []*node, start func(*node) (end func())) (end func()) {
 	for _, n := range nodes {
 		ends = append(ends, start(n))
 	}
-	return func() {
-		for _, end := range ends {
-			end()
-		}
-	}
+	return combineEnds(ends...)
 }
 
 func (s *Simulation) killNodes(nodes []*node, isPowerLoss bool) (restart func()) {

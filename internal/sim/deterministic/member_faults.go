@@ -1,0 +1,249 @@
+package deterministic
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// memberFaults are drawn only by RunMemberSeed. They aim at promises, seals and the replacement of members.
+var memberFaults = []fault{
+	{"kill two members", 2, func(s *Simulation, _ *node) func() { return s.killNodes(s.drawMembers(2), s.drawBool(0.5)) }},
+	{"pause two members", 2, func(s *Simulation, _ *node) func() { return s.pauseNodes(s.drawMembers(2)) }},
+	{"isolate two members", 4, func(s *Simulation, _ *node) func() { return s.isolateNodes(s.drawMembers(2)...) }},
+	{"hide records from two members", 4, func(s *Simulation, _ *node) func() { return s.hideRecords(s.drawMembers(2)) }},
+	{"change key without two members", 3, (*Simulation).changeKeyWithoutTwoMembers},
+	{"restart member at once", 3, (*Simulation).restartMember},
+
+	{"suspect each owner", 4, (*Simulation).suspectEachOwner},
+	{"members suspect each other", 4, (*Simulation).loseMemberHeartbeats},
+	{"cut links between members", 3, (*Simulation).cutMemberLinks},
+	{"stall lanes between members", 3, (*Simulation).stallMemberLanes},
+	{"fault at the next promise", 6, (*Simulation).failNextPromiser},
+	{"fault without quorum", 6, (*Simulation).failWithoutQuorum},
+	{"lose messages", 3, func(s *Simulation, _ *node) func() { return raiseCounters(&s.messageLosses) }},
+	{"stall hosts", 2, (*Simulation).stallHosts},
+
+	{"device stays with a suspected owner", 5, (*Simulation).pinDeviceToOwner},
+	{"approve spool", 1, func(s *Simulation, _ *node) func() { s.drawCamera().approveSpool(); return func() {} }},
+	{"restore", 2, (*Simulation).restoreBackup},
+}
+
+// messageLossRatio is the share of the mesh's messages that "lose messages" drops, as full queues do.
+const messageLossRatio = 0.3
+
+// RunMemberSeed is RunSeed for clusters in which every camera can have three members. It adds memberFaults and siteFaults.
+func RunMemberSeed(seed uint64, trace io.Writer) (Summary, error) {
+	s := newSimulation(drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 5)), trace))
+	s.writeTrace("%+v", s.config)
+	kinds := slices.Concat(faults, memberFaults, memberFaults)
+	if s.config.DomainCount > 0 {
+		kinds = append(kinds, siteFaults...)
+	}
+	s.runFor(s.scheduleFaultsFrom(kinds))
+	return s.finishRun()
+}
+
+func drawMemberConfig(seed uint64, random *rand.Rand, trace io.Writer) Config {
+	shapes := [...]struct{ nodeCount, siteCount, subclusterCount int }{
+		{3, 0, 0}, {3, 3, 0}, {4, 0, 0}, {5, 0, 0}, {5, 3, 0}, {6, 3, 1}, {6, 3, 1}, {6, 3, 2}, {9, 3, 1},
+	}
+	shape := shapes[random.IntN(len(shapes))]
+	config := Config{
+		Seed: seed, NodeCount: shape.nodeCount, DomainCount: shape.siteCount, SubclusterCount: shape.subclusterCount, CameraCount: 1 + random.IntN(2),
+		SiteRoundTrip:  [...]time.Duration{0, 20 * time.Millisecond, 20 * time.Millisecond, 80 * time.Millisecond}[random.IntN(4)],
+		IsLoadBalanced: random.IntN(2) == 0, HasFurtherTracks: random.IntN(3) == 0, ViewersFollowQuorum: random.IntN(4) > 0, Trace: trace,
+	}
+	if random.IntN(8) == 0 {
+		config.MemoryLimitBytes = int64(config.CameraCount) * (4000 + random.Int64N(8000))
+	}
+	if random.IntN(8) == 0 {
+		config.QueueBytes = 8000 + random.Int64N(16000)
+	}
+	return config
+}
+
+// drawMembers returns up to count members of one camera, in random order.
+func (s *Simulation) drawMembers(count int) []*node { return s.drawCamera().drawMembers(count) }
+
+func (c *camera) drawMembers(count int) []*node {
+	members := c.getMemberNodes()
+	c.sim.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	members = members[:min(count, len(members))]
+	for _, n := range members {
+		c.sim.writeTrace("the fault has member %d of camera %d", n.info.ID, c.id)
+	}
+	return members
+}
+
+// drawMemberLinks returns a random subset of the directed links between the members of one camera.
+func (s *Simulation) drawMemberLinks() (links []*link) {
+	members, share := s.drawCamera().getMemberNodes(), 0.3+0.7*s.random.Float64()
+	for _, from := range members {
+		for _, to := range members {
+			if from != to && s.drawBool(share) {
+				s.writeTrace("the fault has the link from node %d to node %d", from.info.ID, to.info.ID)
+				links = append(links, from.getLink(to))
+			}
+		}
+	}
+	return links
+}
+
+func (s *Simulation) loseMemberHeartbeats(*node) func() {
+	var counters []*int
+	for _, l := range s.drawMemberLinks() {
+		counters = append(counters, &l.heartbeatLosses)
+	}
+	return raiseCounters(counters...)
+}
+
+func (s *Simulation) cutMemberLinks(*node) func() { return s.cutLinks(s.drawMemberLinks()...) }
+
+// stallMemberLanes holds back one lane of several links, so that promises and frames overtake each other.
+func (s *Simulation) stallMemberLanes(*node) func() {
+	var ends []func()
+	for _, l := range s.drawMemberLinks() {
+		ends = append(ends, raiseCounters(&l.lanes[s.random.IntN(2)].stalls), l.flushLanes)
+	}
+	return combineEnds(ends...)
+}
+
+// changeKeyWithoutTwoMembers changes a key while two members keep serving and hear of no seal or record.
+func (s *Simulation) changeKeyWithoutTwoMembers(*node) func() {
+	c := s.drawCamera()
+	end := s.hideRecords(c.drawMembers(2))
+	c.changeKey()
+	return end
+}
+
+// restartMember restarts a member before its peers can suspect it.
+func (s *Simulation) restartMember(*node) func() {
+	for _, n := range s.drawMembers(1) {
+		n.killProcess(s.drawBool(0.5))
+		s.scheduleAfter(s.drawDuration(0, 100*time.Millisecond), n.startProcess)
+	}
+	return func() {}
+}
+
+// suspectEachOwner makes the nodes suspect whichever node owns a camera, again and again, which uses up its reservation.
+func (s *Simulation) suspectEachOwner(*node) func() {
+	c, hasEnded, endSuspicion := s.drawCamera(), false, func() {}
+	s.scheduleEvery(s.drawDuration(350*time.Millisecond, 800*time.Millisecond), func() bool {
+		endSuspicion()
+		endSuspicion = func() {}
+		if members := c.getMemberNodes(); !hasEnded && len(members) > 0 {
+			endSuspicion = s.loseHeartbeats(members[0])
+		}
+		return !hasEnded
+	})
+	return func() { hasEnded = true }
+}
+
+// failNextPromiser has an owner suspected, and fails a node in the instant of its first or second promise after that.
+func (s *Simulation) failNextPromiser(*node) func() {
+	c := s.drawCamera()
+	members := c.getMemberNodes()
+	if len(members) == 0 {
+		return func() {}
+	}
+	ends, skippedCount, hasEnded := []func(){s.loseHeartbeats(members[0])}, s.random.IntN(2), false
+	var onPromise func(*node)
+	onPromise = func(promiser *node) {
+		if skippedCount--; skippedCount >= 0 {
+			c.onPromise = onPromise
+			return
+		}
+		// The answer to the proposer is in flight by then, unless a cut link loses it.
+		s.scheduleAfter(0, func() {
+			if !hasEnded {
+				ends = append(ends, c.failPromiser(promiser))
+			}
+		})
+	}
+	c.onPromise = onPromise
+	return func() {
+		c.onPromise, hasEnded = nil, true
+		combineEnds(ends...)()
+	}
+}
+
+func (c *camera) failPromiser(n *node) (end func()) {
+	s := c.sim
+	choice := s.random.IntN(6)
+	s.writeTrace("node %d has promised, and gets fault %d", n.info.ID, choice)
+	switch choice {
+	case 0:
+		return s.killNodes([]*node{n}, s.drawBool(0.5))
+	case 1:
+		return n.pauseProcess()
+	case 2:
+		return s.isolateNodes(n)
+	case 3:
+		return raiseCounters(&n.shardStalls)
+	case 4:
+		for index := range n.links {
+			n.links[index].resetLanes()
+		}
+	default:
+		c.changeKey()
+	}
+	return func() {}
+}
+
+// failWithoutQuorum starts another fault while the control store is unavailable, so that only promises can react to it.
+func (s *Simulation) failWithoutQuorum(n *node) func() {
+	starts := []func(*Simulation, *node) func(){
+		(*Simulation).suspectEachOwner, (*Simulation).loseMemberHeartbeats, (*Simulation).failNextPromiser, (*Simulation).pinDeviceToOwner,
+		func(s *Simulation, n *node) func() { return s.killNodes([]*node{n}, s.drawBool(0.5)) },
+		func(s *Simulation, n *node) func() { return s.isolateNodes(n) },
+	}
+	return combineEnds(raiseCounters(&s.control.outages), starts[s.random.IntN(len(starts))](s, n))
+}
+
+// stallHosts pauses about half of the nodes again and again, for 30 to 600 ms, as hosts with other tenants do.
+func (s *Simulation) stallHosts(*node) func() {
+	hasEnded := false
+	for _, n := range s.filterNodes(func(*node) bool { return s.drawBool(0.5) }) {
+		var stall func()
+		stall = func() {
+			if !hasEnded {
+				duration := s.drawDuration(30*time.Millisecond, 600*time.Millisecond)
+				s.scheduleAfter(duration, n.pauseProcess())
+				s.scheduleAfter(duration+s.drawDuration(0, time.Second), stall)
+			}
+		}
+		s.scheduleAfter(s.drawDuration(0, 500*time.Millisecond), stall)
+	}
+	return func() { hasEnded = true }
+}
+
+// pinDeviceToOwner lets a camera's agent, or a clone of it, reach only an owner that the others replace. That owner hears
+// of no promise or record, so only the other members can stop its epoch.
+func (s *Simulation) pinDeviceToOwner(*node) func() {
+	c := s.drawCamera()
+	members := c.getMemberNodes()
+	if len(members) == 0 {
+		return func() {}
+	}
+	device, ends := c.agent, []func(){s.loseHeartbeats(members[0]), s.hideRecords(members[:1])}
+	if s.drawBool(0.3) {
+		device = newAgent(c)
+		device.startRun()
+		ends = append(ends, func() { device.killRun(false) })
+	}
+	device.onlyEdge = members[0]
+	return combineEnds(append(ends, func() { device.onlyEdge = nil })...)
+}
+
+func (c *camera) approveSpool() {
+	if spools := c.getRecord().ProvisionalSpools; len(spools) > 0 {
+		c.sim.writeTrace("camera %d gets an approval of spool %d", c.id, spools[0])
+		if n := c.sim.drawNode(); n.isRunning() {
+			n.process.coordinator.SubmitEdit(n.process.getNow(), c.id, record.ApproveSpool(spools[0]), func(*record.Record, error) {})
+		}
+	}
+}
