@@ -27,6 +27,8 @@ const (
 	// FlagDamaged marks a picture that is incomplete, or may refer to a missing picture, because data was lost
 	// between the encoder and the agent. It is stored, but never shown or exported, and is never a keyframe.
 	FlagDamaged
+	// FlagH265 marks a video frame in CodecH265. One without it is in CodecH264.
+	FlagH265
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 type Track uint8
 
 const (
-	// TrackVideo is one H.264 access unit, in decoding order, as NAL units with 4-byte big-endian
-	// lengths. Every keyframe carries its SPS and PPS.
+	// TrackVideo is one access unit of Frame.VideoCodec, in decoding order, as NAL units with 4-byte big-endian
+	// lengths. Every keyframe carries its parameter sets.
 	TrackVideo Track = iota
 	// TrackPosition is one encoded Position. It is never a keyframe.
 	TrackPosition
@@ -38,7 +38,7 @@ var (
 // Series returns the series that numbers the frames of t, which must be below TrackCount.
 func (t Track) Series() Series { return trackSeries[t] }
 
-// IsVideo reports whether the payloads of t are H.264.
+// IsVideo reports whether the payloads of t are access units.
 func (t Track) IsVideo() bool { return t == TrackVideo || t == TrackLowVideo }
 
 func (t Track) String() string {

@@ -32,6 +32,8 @@ const (
 type Frame struct {
 	// Track is media.TrackVideo or media.TrackAudio, and defines the format of Payload.
 	Track media.Track
+	// Codec is that of a picture.
+	Codec media.VideoCodec
 	// Captured is the decoding timestamp on Config.Now's clock. It rises within each track.
 	Captured           media.Instant
 	PresentationOffset time.Duration
