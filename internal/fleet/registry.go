@@ -34,6 +34,8 @@ type Camera struct {
 	RenamedAt media.Timestamp `json:"renamed_at,omitzero"`
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp `json:"former_groups,omitempty"`
+	// Source is nil unless gateways serve the camera.
+	Source *Source `json:"source,omitempty"`
 
 	sortKey, storedNameKey string
 }
@@ -96,6 +98,8 @@ type Registry struct {
 	byName       map[string]*Camera
 	rowsByName   map[string][]*Camera
 	countByGroup map[string]int
+	// gatewayCameras is the part of byID that has a Source.
+	gatewayCameras map[media.CameraID]*Camera
 	// highestID is that of any row so far. A camera that returns from the archive may be above the allocator.
 	highestID media.CameraID
 
@@ -114,7 +118,7 @@ func New(config Config) *Registry {
 		config.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
 	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
-	r.rowsByName, r.unsorted = map[string][]*Camera{}, map[media.CameraID]struct{}{}
+	r.rowsByName, r.unsorted, r.gatewayCameras = map[string][]*Camera{}, map[media.CameraID]struct{}{}, map[media.CameraID]*Camera{}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }
@@ -172,6 +176,9 @@ func (r *Registry) indexRows(nameKey string, rows []*Camera) {
 		}
 		r.unindexCamera(camera.ID)
 		r.byID[camera.ID], r.byName[foldName(camera.Name)] = camera, camera
+		if camera.Source != nil {
+			r.gatewayCameras[camera.ID] = camera
+		}
 	}
 }
 
@@ -181,6 +188,7 @@ func (r *Registry) unindexCamera(id media.CameraID) {
 		delete(r.byName, foldName(old.Name))
 	}
 	delete(r.byID, id)
+	delete(r.gatewayCameras, id)
 	r.unsorted[id] = struct{}{}
 }
 

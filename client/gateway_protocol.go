@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// GatewayEnrolment binds a gateway's credential to its enrolment token.
+type GatewayEnrolment struct {
+	Name   string `json:"name"`
+	Secret string `json:"secret"`
+	// CredentialDigest is the SHA-256 of the bearer token that the gateway has drawn.
+	CredentialDigest []byte `json:"credential_digest"`
+}
+
+// GatewayReport is the heartbeat of a gateway.
+type GatewayReport struct {
+	Version      string           `json:"version"`
+	Endpoints    GatewayEndpoints `json:"endpoints"`
+	PullNetworks []string         `json:"pull_networks,omitempty"`
+	// RefusedCameras have an address that is outside PullNetworks, or that this gateway cannot resolve.
+	RefusedCameras []CameraID `json:"refused_cameras,omitempty"`
+	CameraCount    int        `json:"camera_count"`
+	BacklogBytes   int64      `json:"backlog_bytes"`
+	// IsStopping passes the gateway's cameras to the others at once.
+	IsStopping bool `json:"stopping,omitempty"`
+	// AssignmentDigest is the Digest of the gateway's current assignment.
+	AssignmentDigest string `json:"assignment_digest,omitempty"`
+}
+
+// GatewayAssignment is what a gateway serves. Only Digest is set if it equals that of the report.
+type GatewayAssignment struct {
+	Digest string `json:"digest"`
+	// Addresses are the base URLs of the nodes.
+	Addresses []string `json:"addresses,omitempty"`
+	// StreamKey has the cluster's public key and some ingest addresses. Its camera and private key are zero.
+	StreamKey string `json:"stream_key,omitempty"`
+	// Cameras has every gateway camera whose secret is valid, by ID.
+	Cameras []AssignedCamera `json:"cameras,omitempty"`
+}
+
+// AssignedCamera is one camera of a GatewayAssignment.
+type AssignedCamera struct {
+	ID           CameraID `json:"id"`
+	Kind         string   `json:"kind"`
+	SecretDigest []byte   `json:"secret_digest"`
+	// SRTPassphrase is set for a camera of kind "push".
+	SRTPassphrase string `json:"srt_passphrase,omitempty"`
+	// URL is set for a camera that this gateway is to pull.
+	URL string `json:"url,omitempty"`
+	// IsHeld says that the camera's latest claim was this gateway's.
+	IsHeld      bool      `json:"held,omitempty"`
+	Position    *Position `json:"position,omitempty"`
+	SourceDelay string    `json:"source_delay,omitempty"`
+}
+
+// GatewayClaim asks the cluster to accept a camera's frames from a gateway.
+type GatewayClaim struct {
+	Camera       CameraID `json:"camera"`
+	SecretDigest []byte   `json:"secret_digest"`
+	// PublicKey is that of the gateway's stream key for this camera and secret.
+	PublicKey []byte `json:"public_key"`
+	Spool     uint64 `json:"spool"`
+	// IsBacklogOnly leaves the live video to the gateway that has the camera.
+	IsBacklogOnly bool `json:"backlog_only,omitempty"`
+}
+
+// GatewayGrant is the answer to a GatewayClaim.
+type GatewayGrant struct {
+	// StreamKey has the camera's ingest addresses. Its private key is zero.
+	StreamKey string `json:"stream_key"`
+}
+
+// EnrolGateway is called by a gateway, once. It needs no token.
+func (c *Client) EnrolGateway(ctx context.Context, enrolment GatewayEnrolment) error {
+	return c.sendCommand(ctx, newRepeatableRequest("/gateway/enrolment", enrolment))
+}
+
+// ReportGateway is called by a gateway, with its own token.
+func (c *Client) ReportGateway(ctx context.Context, report GatewayReport) (GatewayAssignment, error) {
+	return fetchJSON[GatewayAssignment](ctx, c, newRepeatableRequest("/gateway/reports", report))
+}
+
+// ClaimCamera is called by a gateway, with its own token.
+func (c *Client) ClaimCamera(ctx context.Context, claim GatewayClaim) (GatewayGrant, error) {
+	return fetchJSON[GatewayGrant](ctx, c, newRepeatableRequest("/gateway/claims", claim))
+}
+
+// newRepeatableRequest returns a POST that may reach several nodes.
+func newRepeatableRequest(path string, body any) request {
+	r := newRequest(http.MethodPost, path, body)
+	r.idempotent = true
+	return r
+}
