@@ -262,8 +262,7 @@ func (u *upgrade) checkReleasedClients(stored storedState, agentProgram string) 
 		u.startProcess(u.current, formatAgentArguments("all-tracks", "--source", "clip.mp4", "--low-source", "low.mp4", "--loop")...),
 	}
 	for _, camera := range []string{"released-agent", "all-tracks"} {
-		id := queryJSON[struct{ ID int }](u.site, u.released, "camera", "show", camera).ID
-		u.runCommand("env", "SSL_CERT_FILE=ca.pem", u.releasedViewer, fmt.Sprint(id), strings.Join(u.urls, ","), u.token)
+		u.watchCamera(camera)
 	}
 	u.waitUntil("a released replay of a camera with all tracks has the clip", func() bool {
 		return strings.HasPrefix(u.replayCamera(u.released, "all-tracks"), stored.footage)
