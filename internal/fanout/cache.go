@@ -22,6 +22,13 @@ type entry struct {
 	arrivedAt       media.Instant
 }
 
+func newEntry(now media.Instant, epoch media.Epoch, delivery *media.Delivery) entry {
+	return entry{
+		Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, sourceDelay: delivery.SourceDelay, arrivedAt: now,
+		retainedBytes: delivery.RetainedBytes,
+	}
+}
+
 func (e *entry) size() int64 {
 	return cmp.Or(int64(e.retainedBytes), int64(len(e.Payload))+int64(unsafe.Sizeof(*e)))
 }
@@ -63,7 +70,7 @@ func (c *cache) byteRate() float64 {
 	return float64(c.byteCount) / max(duration, minRateDuration).Seconds()
 }
 
-// upstreamPosition returns the sequence after which the cache needs the owner's frames.
+// upstreamPosition returns the sequence after which the cache needs the source's frames.
 func (c *cache) upstreamPosition() media.Sequence { return max(c.lastSequence, c.skippedUntil) }
 
 // hasSkippedFramesFor reports whether a viewer at sequence, which is zero for a new viewer, needs a

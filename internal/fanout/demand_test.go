@@ -38,7 +38,7 @@ func TestOwnerLearnsDemandAtOnce(t *testing.T) {
 func TestDeletedCameraIsForgotten(t *testing.T) {
 	fanouttest.Run(t, 1<<24, func(t *testing.T, c *fanouttest.Cluster) {
 		c.PublishFrames(1, 1, 3, 0, 10)
-		c.Hubs[3].SetRoute(2, 1, 3, 0)
+		c.Hubs[3].SetMembers(2, 1, 3, 0, 0)
 		c.Hubs[3].RemoveCamera(1)
 		time.Sleep(time.Second)
 		assert.Zero(t, c.GetMetric(3, "cache_bytes"))

@@ -1,4 +1,4 @@
-// Package fanout carries live frames from a camera's owner to viewers on any node. It owns one
+// Package fanout carries live frames from a camera's members to viewers on any node. It owns one
 // shared frame cache per camera and series, one upstream subscription per camera and node, one cursor
 // per viewer and camera, each viewer's choice of video rate, and the policy for slow viewers.
 //

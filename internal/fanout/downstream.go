@@ -7,7 +7,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// downstreamTimeout is how long the owner serves a subscription that is not renewed.
+// downstreamTimeout is how long a member serves a subscription that is not renewed.
 const downstreamTimeout = 6 * maintenanceInterval
 
 // downstream is another node's subscription to this one. It is a cursor into the cache, so frames
@@ -18,42 +18,55 @@ type downstream struct {
 	epoch     media.Epoch
 	expiresAt media.Instant
 	demand    media.Demand
-	lastSent  media.SeriesSequences
+	// omittedSeries reach the subscriber in another way.
+	omittedSeries media.SeriesSet
+	lastSent      media.SeriesSequences
 	// sentState is the state record sent since the last renewal, or zero.
 	sentState recordType
 }
 
-// handleSubscribe starts or renews a subscription. The subscriber may know a new epoch first; its
-// subscription then waits until this node learns that it is the owner.
+// handleSubscribe starts or renews a subscription. The subscriber may know a new epoch first. If this
+// node is its owner, the subscription waits until this node has taken over.
 func (s *stream) handleSubscribe(now media.Instant, from mesh.NodeID, request *record) {
 	if request.epoch < s.epoch {
 		s.sendRoute(from)
+	}
+	s.handleRoute(now, request)
+	if request.epoch <= s.epoch && !s.isMember() {
 		return
 	}
-	index := slices.IndexFunc(s.downstreams, func(d downstream) bool { return d.node == from })
 	renewed := downstream{
-		node:      from,
-		id:        request.subscriptionID,
-		epoch:     request.epoch,
-		expiresAt: now.Add(downstreamTimeout),
-		demand:    request.demand,
-		lastSent:  request.after,
+		node:          from,
+		id:            request.subscriptionID,
+		epoch:         request.epoch,
+		expiresAt:     now.Add(downstreamTimeout),
+		demand:        request.demand,
+		omittedSeries: request.omittedSeries,
+		lastSent:      request.after,
 	}
+	index := slices.IndexFunc(s.downstreams, func(d downstream) bool { return d.node == from })
 	if index < 0 {
-		s.downstreams = append(s.downstreams, renewed)
-	} else if previous := s.downstreams[index]; previous.epoch <= renewed.epoch {
-		if previous.id == renewed.id {
-			renewed.lastSent = previous.lastSent
-		}
-		s.downstreams[index] = renewed
+		index, s.downstreams = len(s.downstreams), append(s.downstreams, downstream{id: ^renewed.id})
 	}
+	previous := &s.downstreams[index]
+	for _, series := range media.SeriesByPriority {
+		switch last := request.after[series]; {
+		case renewed.omittedSeries.Contains(series):
+		case previous.id == renewed.id && !previous.omittedSeries.Contains(series):
+			renewed.lastSent[series] = max(last, previous.lastSent[series])
+		case last < s.caches[series].skippedUntil && (s.upstream == nil || s.upstream.node != from):
+			s.fetchAgain(series)
+		}
+	}
+	*previous = renewed
 	s.updateDemand(now)
+	s.updateSource(now)
 	s.serveDownstreams()
 }
 
 func (s *stream) serveDownstreams() {
 	for index := range s.downstreams {
-		if d := &s.downstreams[index]; s.isOwned() && d.epoch == s.epoch {
+		if d := &s.downstreams[index]; d.epoch <= s.epoch {
 			s.serveDownstream(d)
 		}
 	}
@@ -61,8 +74,12 @@ func (s *stream) serveDownstreams() {
 
 func (s *stream) serveDownstream(d *downstream) {
 	transport := s.hub.config.Mesh
-	answer := record{recordType: recordFrame, camera: s.camera, subscriptionID: d.id, epoch: s.epoch}
+	answer := record{recordType: recordFrame, camera: s.camera, subscriptionID: d.id, route: route{epoch: s.epoch}}
 	for _, series := range media.SeriesByPriority {
+		// This node cannot fetch the frames that it left out for its own source, which therefore gets none.
+		if d.omittedSeries.Contains(series) || !s.isOwned() && d.lastSent[series] < s.caches[series].skippedUntil {
+			continue
+		}
 		unsent := s.caches[series].entriesAfter(d.lastSent[series])
 		for index := range unsent {
 			next := &unsent[index]
@@ -74,11 +91,11 @@ func (s *stream) serveDownstream(d *downstream) {
 			d.lastSent[series] = next.Sequence
 		}
 	}
-	answer.recordType, answer.after = recordOffline, d.lastSent
-	if s.agentConnected {
-		answer.recordType = recordConnected
+	answer.recordType, answer.after = recordConnected, d.lastSent
+	if s.isOffline() {
+		answer.recordType = recordOffline
 	}
-	if d.sentState != answer.recordType && transport.Send(d.node, mesh.KindFanout, answer.appendHeader(nil)) {
+	if !s.isLoading() && d.sentState != answer.recordType && transport.Send(d.node, mesh.KindFanout, answer.appendHeader(nil)) {
 		d.sentState = answer.recordType
 	}
 }

@@ -21,12 +21,18 @@ import (
 // maintenanceInterval is the time between renewals of upstream subscriptions.
 const maintenanceInterval = 250 * time.Millisecond
 
+// memberCheckTicks is the number of Hub ticks between the calls of OnViewerWaiting, and of OpenLink for the other members.
+const memberCheckTicks = 4
+
 // Transport is the part of *mesh.Mesh that a Hub uses.
 type Transport interface {
 	Self() mesh.Member
 	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
 	Handle(kind mesh.Kind, handler mesh.Handler)
 	Links() []mesh.PeerState
+	ListNodeStates() []mesh.PeerState
+	OpenLink(mesh.NodeID)
+	IsInSameDomain(mesh.NodeID) bool
 	IsIsolated() bool
 	IsDegraded() bool
 	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
@@ -40,7 +46,7 @@ type Config struct {
 	CacheBytes int64
 	// OnDemandChange, unless it is nil, is called after the result of Hub.Demand has changed. It must not block or call the Hub.
 	OnDemandChange func(media.CameraID)
-	// OnViewerWaiting, unless it is nil, is called on the replica of a camera that has viewers, about once a second while the
+	// OnViewerWaiting, unless it is nil, is called on another member of a camera that has viewers, about once a second while the
 	// owner is unreachable. It has the rules of OnDemandChange.
 	OnViewerWaiting func(media.CameraID)
 	// Now reads the monotonic clock. Nil means media.Now.
@@ -59,6 +65,7 @@ type Hub struct {
 	lastSubscriptionID atomic.Uint32
 	// Only Tick uses tickCount.
 	tickCount int
+	sources   sourceHealth
 
 	// alertMutex is locked before a stream's mutex.
 	alertMutex sync.Mutex
@@ -66,7 +73,7 @@ type Hub struct {
 
 	// mutex is locked after a stream's mutex.
 	mutex sync.RWMutex
-	// routes holds the argument of each camera's last SetRoute. Only a camera that is in use here has a stream.
+	// routes holds the argument of each camera's last SetMembers. Only a camera that is in use here has a stream.
 	routes  map[media.CameraID]route
 	streams media.CameraMap[stream]
 	// streamList holds the values of streams. Its elements are never overwritten, so a copy needs no lock.
@@ -82,8 +89,9 @@ func New(config Config) (*Hub, error) {
 		config.Now = media.Now
 	}
 	h := &Hub{config: config, self: config.Mesh.Self().Node, routes: map[media.CameraID]route{}}
+	h.sources.unfitUntil = map[mesh.NodeID]media.Instant{}
 	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
-	// An owner may still hold the subscription IDs of this node's previous process.
+	// A member may still hold the subscription IDs of this node's previous process.
 	h.lastSubscriptionID.Store(rand.Uint32())
 	config.Mesh.Handle(mesh.KindFanoutControl, h.handleMessage)
 	config.Mesh.Handle(mesh.KindFanout, h.handleMessage)
@@ -91,7 +99,7 @@ func New(config Config) (*Hub, error) {
 }
 
 // Publish releases a live frame of a camera that this node owns in epoch. It ignores backfill, damaged
-// pictures, frames that it already has, and frames of an epoch that is known to have ended. A replica
+// pictures, frames that it already has, and frames of an epoch that is known to have ended. A member
 // that is being promoted also publishes the frames that it accepted in epoch, just before the new route.
 func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	if !delivery.Live || delivery.IsDamaged() {
@@ -107,11 +115,11 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	}
 	if !s.isOwned() {
 		s.lingerUntil = now.Add(lingerDuration)
+		if series := delivery.Sequence.Series(); delivery.Sequence <= s.caches[series].skippedUntil {
+			s.clearCache(series) // The history has the frames that this cache left out, and all that followed.
+		}
 	}
-	s.appendEntry(entry{
-		Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, sourceDelay: delivery.SourceDelay, arrivedAt: now,
-		retainedBytes: delivery.RetainedBytes,
-	})
+	s.appendEntry(newEntry(now, epoch, &delivery))
 }
 
 // SetConnected records whether camera's agent is in contact with this node, its owner.
@@ -171,36 +179,37 @@ func (h *Hub) CheckHealth() error {
 
 // Run renews and expires subscriptions and cached frames until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
-	ticker := time.NewTicker(maintenanceInterval)
+	ticker := time.NewTicker(sourceCheckInterval)
 	defer ticker.Stop()
-	for {
+	for checkCount := 1; ; checkCount++ {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		}
+		if checkCount%int(maintenanceInterval/sourceCheckInterval) == 0 {
 			h.Tick(h.config.Now())
+		} else {
+			h.CheckSources(h.config.Now())
 		}
 	}
 }
 
 // Tick does what Run does every 250 ms, for a caller that drives the clock itself.
 func (h *Hub) Tick(now media.Instant) {
-	h.mutex.RLock()
-	streams := h.streamList
-	h.mutex.RUnlock()
+	h.CheckSources(now)
 	h.tickCount++
 	renewals := map[mesh.NodeID][]byte{}
 	var hasRemoved bool
-	for _, s := range streams {
+	for _, s := range h.listStreams() {
 		s.mutex.Lock()
 		s.expireUnused(now)
 		if s.upstream != nil {
-			renewals[s.owner] = s.appendSubscribe(renewals[s.owner])
+			renewals[s.upstream.node] = s.appendSubscribe(renewals[s.upstream.node], s.accepted.listReplicatedSeries(now))
 		}
-		if s.upstream != nil && h.tickCount%followTicks == 0 {
-			if s.reportWaitingViewer(); s.hasReplicaToFollow() {
-				renewals[s.replica] = s.appendFollow(renewals[s.replica])
-			}
+		if s.upstream != nil && h.tickCount%memberCheckTicks == 0 {
+			s.reportWaitingViewer()
+			s.openMemberLinks()
 		}
 		if s.isObsolete(now) {
 			h.removeStream(s)
@@ -221,6 +230,12 @@ func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
 	links := h.config.Mesh.Links()
 	link, exists := mesh.FindState(links, node)
 	return exists && !link.Reachable && !link.IsConnecting && mesh.IsHeardByPeer(links, node)
+}
+
+func (h *Hub) listStreams() []*stream {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.streamList
 }
 
 func (h *Hub) findStream(camera media.CameraID) *stream {

@@ -38,7 +38,7 @@ func TestStaleOwnerReachesNoViewer(t *testing.T) {
 		viewer := openViewer(c.Hubs[3], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 5)
 		requireFrames(t, viewer, 0, 0, 5)
-		c.Hubs[3].SetRoute(camera, 2, 2, 0)
+		c.Hubs[3].SetMembers(camera, 2, 2, 0, 0)
 		c.PublishFrames(camera, 1, 1, 5, 7)
 		c.PublishFrames(camera, 1, 3, 5, 6)
 		assert.Empty(t, takeItems(viewer))
@@ -208,7 +208,7 @@ func runRandomFaults(c *fanouttest.Cluster, random *rand.Rand) (items []fanout.I
 		case draw < 15:
 			c.SetLinks(fanouttest.LinkState(max(0, random.IntN(8)-5)), drawNode(), drawNode())
 		case draw < 35:
-			c.Hubs[drawNode()].SetRoute(camera, epoch, owner, 0)
+			c.Hubs[drawNode()].SetMembers(camera, epoch, owner, 0, 0)
 		case draw < 55:
 			for _, item := range takeItems(viewer) {
 				items, request = append(items, item), fanout.Subscription{Epoch: item.Epoch, After: media.SeriesSequences{item.Frame.Sequence}}

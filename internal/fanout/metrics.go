@@ -14,6 +14,7 @@ type metrics struct {
 	gaps            prometheus.Counter
 	rateSwitches    prometheus.Counter
 	resubscriptions prometheus.Counter
+	sourceChanges   prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) metrics {
@@ -34,5 +35,6 @@ func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) met
 		gaps:            newCounter("gaps_total", "Gaps reported to viewers, whether the camera or a slow viewer skipped frames."),
 		rateSwitches:    newCounter("rate_switches_total", "Changes between main and low-rate video in the feeds of viewers."),
 		resubscriptions: newCounter("resubscriptions_total", "Upstream subscriptions restarted after lost frames."),
+		sourceChanges:   newCounter("source_changes_total", "Upstream subscriptions moved to another member of their camera."),
 	}
 }

@@ -30,11 +30,8 @@ func (m *feedMeter) observeEntry(e *entry) {
 
 // TakeObservations appends the delay, since the previous call, and the viewer count of each camera that has either, or an alert.
 func (h *Hub) TakeObservations(feeds []controller.Feed) []controller.Feed {
-	h.mutex.RLock()
-	streams := h.streamList
-	h.mutex.RUnlock()
 	now := h.config.Now()
-	for _, s := range streams {
+	for _, s := range h.listStreams() {
 		s.mutex.Lock()
 		feed := controller.Feed{Camera: s.camera, ViewerCount: len(s.cursors), IsWatched: s.loadDemand() != 0, IsAlerted: s.isAlerted}
 		feed.Delay, feed.HasDelay = s.meter.TakeDelay(now)

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	afterOffset      = 22
+	afterOffset      = 23
+	routeBodySize    = 6
 	recordHeaderSize = afterOffset + 8*media.SeriesCount
 )
 
@@ -22,28 +23,29 @@ const (
 	// recordConnected and recordOffline give the camera's state, after all cached frames.
 	recordConnected
 	recordOffline
-	// recordFollow asks a replica for a recordRoute at the next epoch. That also answers any request of an earlier epoch.
-	recordFollow
+	// recordRoute gives a subscriber the members of a later epoch than its own.
 	recordRoute
 )
 
 // record is the unit of the protocol between hubs. A mesh message holds one or more, and the mesh
 // carries the format version. Integers are big-endian.
 //
-//	0      1        5              9       13       14                 22                 54
-//	| type | camera | subscription | epoch | demand | earliest capture | after, by series | frame, in recordFrame only |
+//	0      1        5              9       13       14               15                 23                 55
+//	| type | camera | subscription | epoch | demand | omitted series | earliest capture | after, by series | body |
+//
+// The body of recordFrame is the frame, and that of recordRoute and recordSubscribe the owner, replica and standby, in 2 bytes each.
 type record struct {
 	recordType     recordType
 	camera         media.CameraID
 	subscriptionID uint32
-	// owner and replica are encoded instead of subscriptionID in recordRoute.
-	owner, replica mesh.NodeID
-	epoch          media.Epoch
+	// route has members only in recordRoute and recordSubscribe.
+	route
+	omittedSeries media.SeriesSet
 	// demand is that of the subscriber's viewers, in recordSubscribe.
 	demand media.Demand
 	// sourceDelay is encoded instead of demand in recordFrame.
 	sourceDelay media.SourceDelay
-	// after is the subscriber's last sequence of each series: as it is in recordSubscribe, and as the owner assumes
+	// after is the subscriber's last sequence of each series: as it is in recordSubscribe, and as the source assumes
 	// it to be in the answers, which exposes a lost message.
 	after media.SeriesSequences
 	// earliestCapture is on the sender's clock.
@@ -54,16 +56,22 @@ type record struct {
 func (r *record) appendHeader(buffer []byte) []byte {
 	buffer = append(buffer, byte(r.recordType))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.camera))
-	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID|uint32(r.owner)<<16|uint32(r.replica))
+	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.epoch))
 	if r.recordType == recordFrame {
 		buffer = append(buffer, byte(r.sourceDelay))
 	} else {
 		buffer = append(buffer, byte(r.demand))
 	}
+	buffer = append(buffer, byte(r.omittedSeries))
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
 	for _, sequence := range r.after {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
+	}
+	if r.recordType == recordRoute || r.recordType == recordSubscribe {
+		for _, member := range r.listMembers() {
+			buffer = binary.BigEndian.AppendUint16(buffer, uint16(member))
+		}
 	}
 	return buffer
 }
@@ -77,8 +85,10 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 		recordType:      recordType(data[0]),
 		camera:          media.CameraID(binary.BigEndian.Uint32(data[1:])),
 		subscriptionID:  binary.BigEndian.Uint32(data[5:]),
-		epoch:           media.Epoch(binary.BigEndian.Uint32(data[9:])),
-		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[14:])),
+		route:           route{epoch: media.Epoch(binary.BigEndian.Uint32(data[9:]))},
+		demand:          media.Demand(data[13]),
+		omittedSeries:   media.SeriesSet(data[14]),
+		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[15:])),
 	}
 	for series := range parsed.after {
 		parsed.after[series] = media.Sequence(binary.BigEndian.Uint64(data[afterOffset+8*series:]))
@@ -86,13 +96,16 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 	rest = data[recordHeaderSize:]
 	switch parsed.recordType {
 	case recordFrame:
-		parsed.sourceDelay = media.SourceDelay(data[13])
+		parsed.demand, parsed.sourceDelay = 0, media.SourceDelay(data[13])
 		parsed.frame, rest, err = media.ParseFrame(rest)
-	case recordSubscribe:
-		parsed.demand = media.Demand(data[13])
-	case recordRoute:
-		parsed.owner, parsed.replica, parsed.subscriptionID = mesh.NodeID(parsed.subscriptionID>>16), mesh.NodeID(parsed.subscriptionID), 0
-	case recordConnected, recordOffline, recordFollow:
+	case recordRoute, recordSubscribe:
+		if len(rest) < routeBodySize {
+			return record{}, nil, fmt.Errorf("parse fan-out route: %d bytes is shorter than the %d-byte body", len(rest), routeBodySize)
+		}
+		for _, member := range [...]*mesh.NodeID{&parsed.owner, &parsed.replica, &parsed.standby} {
+			*member, rest = mesh.NodeID(binary.BigEndian.Uint16(rest)), rest[2:]
+		}
+	case recordConnected, recordOffline:
 	default:
 		err = fmt.Errorf("parse fan-out record: type %d is unknown", parsed.recordType)
 	}
@@ -112,8 +125,6 @@ func (h *Hub) handleMessage(from mesh.Member, message []byte) {
 		switch received.recordType {
 		case recordSubscribe:
 			s.handleSubscribe(now, from.Node, &received)
-		case recordFollow:
-			s.handleFollow(now, from.Node, &received)
 		case recordRoute:
 			s.handleRoute(now, &received)
 		default:

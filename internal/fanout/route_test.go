@@ -17,7 +17,7 @@ func TestEitherMemberNamesTheNextOwner(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 				for _, hub := range c.Hubs {
-					hub.SetRoute(camera, 1, 1, 2)
+					hub.SetMembers(camera, 1, 1, 2, 0)
 				}
 				viewer := openViewer(c.Hubs[3], fanout.Subscription{})
 				time.Sleep(10 * time.Second)
@@ -27,15 +27,13 @@ func TestEitherMemberNamesTheNextOwner(t *testing.T) {
 					c.SetLinks(fanouttest.LinkDown, 1, 2, 3)
 				} else {
 					c.SetLinks(fanouttest.LinkDown, 2, 3)
-					c.Hubs[1].SetRoute(camera, 2, 2, 1)
+					c.Hubs[1].SetMembers(camera, 2, 2, 1, 0)
 					synctest.Wait()
 					c.SetLinks(fanouttest.LinkDown, 1, 3)
 				}
-				c.Hubs[2].SetRoute(camera, 2, 2, 1)
+				c.Hubs[2].SetMembers(camera, 2, 2, 1, 0)
 				c.SetLinks(fanouttest.LinkUp, 2, 3)
-				if !failOwner { // The first subscription was lost.
-					time.Sleep(time.Second / 2)
-				}
+				time.Sleep(time.Second / 4) // The owner becomes late, or the lost subscription is renewed.
 				c.PublishFrames(camera, 2, 2, 5, 8)
 				requireFrames(t, viewer, 5, 5, 8)
 			})
@@ -45,8 +43,8 @@ func TestEitherMemberNamesTheNextOwner(t *testing.T) {
 
 func TestSubscriptionOfAnEarlierEpochIsSentToTheOwner(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		c.Hubs[3].SetRoute(camera, 1, 1, 0)
-		c.Hubs[1].SetRoute(camera, 5, 2, 0)
+		c.Hubs[3].SetMembers(camera, 1, 1, 0, 0)
+		c.Hubs[1].SetMembers(camera, 5, 2, 0, 0)
 		c.PublishFrames(camera, 5, 2, 0, 3)
 		requireFrames(t, openViewer(c.Hubs[3], fanout.Subscription{}), 0, 0, 3)
 	})
@@ -58,10 +56,10 @@ func TestPromotedReplicaPublishesItsHistoryAfterTheOwnerNamedIt(t *testing.T) {
 		viewer := openViewer(c.Hubs[2], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 3)
 		requireFrames(t, viewer, 0, 0, 3)
-		c.Hubs[1].SetRoute(camera, 2, 2, 1)
+		c.Hubs[1].SetMembers(camera, 2, 2, 1, 0)
 		synctest.Wait()
 		c.PublishFrames(camera, 1, 2, 0, 5)
-		c.Hubs[2].SetRoute(camera, 2, 2, 1)
+		c.Hubs[2].SetMembers(camera, 2, 2, 1, 0)
 		requireFrames(t, viewer, 3, 3, 5)
 	})
 }

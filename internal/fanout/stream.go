@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -44,15 +45,19 @@ type stream struct {
 	lingerUntil          media.Instant
 	// watchedUntil is lingerUntil without the epoch changes, which also affect unwatched cameras.
 	watchedUntil media.Instant
-	cursors      []*cursor
-	downstreams  []downstream
-	followers    []follower
-	meter        feedMeter
+	// viewedUntil keeps the upstream subscription after the last viewer on this node has left.
+	viewedUntil media.Instant
+	cursors     []*cursor
+	downstreams []downstream
+	accepted    acceptedFrames
+	meter       feedMeter
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
 }
 
 func (s *stream) isOwned() bool { return s.owner == s.hub.self }
+
+func (s *stream) isMember() bool { return s.hasMember(s.hub.self) }
 
 // isOffline reports whether the camera is known to have no contact with its owner.
 func (s *stream) isOffline() bool {
@@ -64,24 +69,34 @@ func (s *stream) isOffline() bool {
 
 func (s *stream) loadDemand() media.Demand { return media.Demand(s.demand.Load()) }
 
-// updateDemand combines the demand of this node's viewers and of other nodes, and tells the owner of a change.
-func (s *stream) updateDemand(now media.Instant) {
-	var demand media.Demand
-	if s.isAlerted || len(s.downstreams) > 0 {
+// combineDemand returns the demand of this node's viewers and of other nodes than excluded.
+func (s *stream) combineDemand(excluded mesh.NodeID) (demand media.Demand) {
+	if s.isAlerted {
 		demand = media.DemandWatched
 	}
 	for _, c := range s.cursors {
 		demand |= c.demand()
 	}
 	for index := range s.downstreams {
-		demand |= s.downstreams[index].demand
+		if d := &s.downstreams[index]; d.node != excluded {
+			demand |= media.DemandWatched | d.demand
+		}
 	}
+	return demand
+}
+
+// updateDemand tells the source, or this node's ingest, of a change in demand.
+func (s *stream) updateDemand(now media.Instant) {
+	if len(s.cursors) > 0 {
+		s.viewedUntil = now.Add(lingerDuration)
+	}
+	demand := s.combineDemand(0)
 	previous := media.Demand(s.demand.Swap(uint32(demand)))
 	if previous != 0 {
 		s.lingerUntil, s.watchedUntil = now.Add(lingerDuration), now.Add(lingerDuration)
 	}
 	if demand != previous && s.upstream != nil {
-		s.sendSubscribe()
+		s.sendSubscribe(now)
 	}
 	if onChange := s.hub.config.OnDemandChange; demand != previous && onChange != nil {
 		onChange(s.camera)
@@ -90,8 +105,9 @@ func (s *stream) updateDemand(now media.Instant) {
 
 // isObsolete reports whether the stream holds nothing that a new one would lack.
 func (s *stream) isObsolete(now media.Instant) bool {
-	return s.loadDemand() == 0 && (s.isDeleted || !s.agentConnected && now >= s.lingerUntil && len(s.followers) == 0) &&
-		!slices.ContainsFunc(s.caches[:], func(c cache) bool { return len(c.entries) > 0 })
+	hasEntries := func(c cache) bool { return len(c.entries) > 0 }
+	return s.loadDemand() == 0 && (s.isDeleted || !s.agentConnected && now >= s.lingerUntil && now >= s.accepted.cachedUntil) && s.upstream == nil &&
+		!slices.ContainsFunc(s.caches[:], hasEntries) && !slices.ContainsFunc(s.accepted.held[:], hasEntries)
 }
 
 // appendEntry caches a frame and passes it on, unless its sequence is not new.
@@ -101,7 +117,9 @@ func (s *stream) appendEntry(added entry) {
 		return
 	}
 	cached.appendEntry(added)
-	s.meter.observeEntry(&added)
+	if s.isOwned() || s.upstream != nil {
+		s.meter.observeEntry(&added)
+	}
 	s.hub.cachedBytes.Add(added.size())
 	s.serveDownstreams()
 	s.trimCache(added.arrivedAt, cached)
@@ -116,7 +134,7 @@ func (s *stream) wakeCursors() {
 
 // trimCache drops the frames that no viewer can need, and then those that exceed a byte limit.
 func (s *stream) trimCache(now media.Instant, cached *cache) {
-	watched := s.loadDemand() != 0 || now < s.watchedUntil
+	watched := s.loadDemand() != 0 || now < max(s.watchedUntil, s.accepted.cachedUntil)
 	keepsHistory := watched || now < s.lingerUntil
 	limit, minEntryCount := s.hub.config.CacheBytes, 1
 	if !watched {
@@ -160,14 +178,16 @@ func startsWithRecentLowRateGOP(entries []entry, limit media.Instant) bool {
 // expireUnused ends the subscriptions that nobody renews or reads, and drops old frames.
 func (s *stream) expireUnused(now media.Instant) {
 	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return now > d.expiresAt })
-	s.followers = slices.DeleteFunc(s.followers, func(f follower) bool { return now > f.expiresAt })
 	s.updateDemand(now)
-	isUnused := s.isDeleted && s.loadDemand() == 0 || !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0
+	s.updateSource(now)
+	isUnused := s.isDeleted && s.loadDemand() == 0 ||
+		!s.isOwned() && now >= max(s.lingerUntil, s.accepted.cachedUntil) && s.upstream == nil && !s.hasReaderOtherThan(0)
 	for _, series := range media.SeriesByPriority {
 		if isUnused {
 			s.upstream = nil
 			s.clearCache(series)
 		}
 		s.trimCache(now, &s.caches[series])
+		s.trimHeldFrames(now, series)
 	}
 }

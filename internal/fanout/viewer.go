@@ -76,18 +76,15 @@ func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request S
 	v.hub.metrics.cursors.Inc()
 	for _, series := range media.SeriesByPriority {
 		cached, last := &s.caches[series], request.After[series]
-		// A node with no viewer may have dropped history that the owner still has.
+		// A node with no viewer may have dropped history that its source still has.
 		lacksHistory := len(s.cursors) == 1 && cached.startsAfterSuccessorOf(last)
-		if !s.isOwned() && c.acceptsSeries(series) && (lacksHistory || cached.hasSkippedFramesFor(last)) {
-			s.upstream = nil
-			s.clearCache(series)
+		if c.acceptsSeries(series) && (lacksHistory || cached.hasSkippedFramesFor(last)) {
+			s.fetchAgain(series)
 		}
 	}
 	c.updatePreference(now)
 	s.updateDemand(now)
-	if s.upstream == nil {
-		s.subscribeUpstream(now)
-	}
+	s.updateSource(now)
 	c.markPending()
 }
 
@@ -174,13 +171,13 @@ func (v *Viewer) IsOffline(id SubscriptionID) bool {
 	return s.isOffline()
 }
 
-// NeedsOtherNode reports whether this node is unhealthy, or cannot reach the owner of a subscribed
+// NeedsOtherNode reports whether this node is unhealthy, or cannot reach the source of a subscribed
 // camera that another node reaches.
 func (v *Viewer) NeedsOtherNode() bool {
 	return v.hub.CheckHealth() != nil || slices.ContainsFunc(v.cursors, func(c *cursor) bool {
 		c.stream.mutex.Lock()
 		defer c.stream.mutex.Unlock()
-		return v.hub.isReachedOnlyByPeers(c.stream.owner)
+		return c.stream.upstream != nil && v.hub.isReachedOnlyByPeers(c.stream.upstream.node)
 	})
 }
 

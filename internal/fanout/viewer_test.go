@@ -68,10 +68,10 @@ func TestJoinAfterAnEpochChangeSkipsTheOutdatedCache(t *testing.T) {
 		c.SetRoute(camera, 1, 1)
 		c.PublishFrames(camera, 1, 1, 0, 10)
 		openViewer(c.Hubs[2], fanout.Subscription{}).Close()
+		c.SetLinks(fanouttest.LinkDown, 3, 1, 2)
 		c.SetRoute(camera, 2, 3)
 		c.PublishFrames(camera, 2, 3, 10, 70)
 		// Node 1 has the first GOP as the former owner, and node 2 has it from its former viewer.
-		c.SetLinks(fanouttest.LinkDown, 3, 1, 2)
 		viewers := []*fanout.Viewer{openViewer(c.Hubs[1], fanout.Subscription{}), openViewer(c.Hubs[2], fanout.Subscription{})}
 		for _, viewer := range viewers {
 			require.Empty(t, takeItems(viewer), "frames before the owner has answered")

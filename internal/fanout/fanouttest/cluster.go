@@ -31,6 +31,8 @@ const (
 // NodeCount is the size of a Cluster. Its node IDs start at 1.
 const NodeCount = 3
 
+const maxNodeCount = 2 * NodeCount
+
 // Cluster is a set of running hubs.
 type Cluster struct {
 	*Network
@@ -41,13 +43,22 @@ type Cluster struct {
 
 // Run calls test in a synctest bubble, with a cluster whose hubs each cache up to cacheBytes.
 func Run(t *testing.T, cacheBytes int64, test func(*testing.T, *Cluster)) {
+	runCluster(t, NodeCount, cacheBytes, test)
+}
+
+// RunSites is Run with two nodes in each of three failure domains: 1 and 4, 2 and 5, and 3 and 6.
+func RunSites(t *testing.T, cacheBytes int64, test func(*testing.T, *Cluster)) {
+	runCluster(t, maxNodeCount, cacheBytes, test)
+}
+
+func runCluster(t *testing.T, nodeCount mesh.NodeID, cacheBytes int64, test func(*testing.T, *Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		// A bubble starts in the year 2000, before the origin of this process's clock.
 		time.Sleep(time.Hour - time.Duration(media.Now()))
-		c := &Cluster{Network: newNetwork(), Hubs: map[mesh.NodeID]*fanout.Hub{}, registries: map[mesh.NodeID]*prometheus.Registry{}, t: t}
+		c := &Cluster{Network: newNetwork(nodeCount), Hubs: map[mesh.NodeID]*fanout.Hub{}, registries: map[mesh.NodeID]*prometheus.Registry{}, t: t}
 		var group sync.WaitGroup
 		t.Cleanup(group.Wait)
-		for node := mesh.NodeID(1); node <= NodeCount; node++ {
+		for node := mesh.NodeID(1); node <= nodeCount; node++ {
 			c.registries[node] = prometheus.NewRegistry()
 			hub, err := fanout.New(fanout.Config{
 				Mesh: transport{c.Network, node}, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler), Registerer: c.registries[node],
@@ -63,8 +74,13 @@ func Run(t *testing.T, cacheBytes int64, test func(*testing.T, *Cluster)) {
 
 // SetRoute tells every hub the owner of camera.
 func (c *Cluster) SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID) {
+	c.SetMembers(camera, epoch, owner, 0, 0)
+}
+
+// SetMembers tells every hub the members of camera.
+func (c *Cluster) SetMembers(camera media.CameraID, epoch media.Epoch, owner, replica, standby mesh.NodeID) {
 	for _, hub := range c.Hubs {
-		hub.SetRoute(camera, epoch, owner, 0)
+		hub.SetMembers(camera, epoch, owner, replica, standby)
 	}
 }
 

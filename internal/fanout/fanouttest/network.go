@@ -14,7 +14,9 @@ import (
 const (
 	// suspicionDelay is how long a link is down before its nodes find each other unreachable.
 	suspicionDelay = 300 * time.Millisecond
-	queueLength    = 1 << 14
+	// lateDelay is how long a link is down before its nodes find each other late.
+	lateDelay   = 150 * time.Millisecond
+	queueLength = 1 << 14
 )
 
 // LinkState is the condition of the link between two nodes.
@@ -42,16 +44,19 @@ type message struct {
 
 // Network delivers messages between hubs without delay.
 type Network struct {
-	queue    chan message
-	handlers [NodeCount + 1]mesh.Handler
+	nodeCount mesh.NodeID
+	queue     chan message
+	handlers  [maxNodeCount + 1]mesh.Handler
 	// IsDegraded holds the peers' verdict on each node.
-	IsDegraded [NodeCount + 1]atomic.Bool
+	IsDegraded [maxNodeCount + 1]atomic.Bool
 
 	mutex sync.Mutex
-	links [NodeCount + 1][NodeCount + 1]link
+	links [maxNodeCount + 1][maxNodeCount + 1]link
 }
 
-func newNetwork() *Network { return &Network{queue: make(chan message, queueLength)} }
+func newNetwork(nodeCount mesh.NodeID) *Network {
+	return &Network{nodeCount: nodeCount, queue: make(chan message, queueLength)}
+}
 
 // SetLinks sets the state of the links between node and each of peers, in both directions.
 func (n *Network) SetLinks(state LinkState, node mesh.NodeID, peers ...mesh.NodeID) {
@@ -74,11 +79,11 @@ func (n *Network) getLink(first, second mesh.NodeID) *link {
 	return &n.links[min(first, second)][max(first, second)]
 }
 
-func (n *Network) listReachable(node mesh.NodeID) (reachable []mesh.NodeID) {
+func (n *Network) listReachable(node mesh.NodeID, timeout time.Duration) (reachable []mesh.NodeID) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for peer := mesh.NodeID(1); peer <= NodeCount; peer++ {
-		if l := n.getLink(node, peer); peer != node && (l.state != LinkDown || time.Since(l.changedAt) < suspicionDelay) {
+	for peer := mesh.NodeID(1); peer <= n.nodeCount; peer++ {
+		if l := n.getLink(node, peer); peer != node && (l.state != LinkDown || time.Since(l.changedAt) < timeout) {
 			reachable = append(reachable, peer)
 		}
 	}
@@ -124,14 +129,21 @@ func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	return l.state != LinkFull
 }
 
+func (t transport) OpenLink(mesh.NodeID) {}
+
+func (t transport) IsInSameDomain(node mesh.NodeID) bool { return node%NodeCount == t.node%NodeCount }
+
+func (t transport) ListNodeStates() []mesh.PeerState { return t.Links() }
+
 func (t transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
 
 func (t transport) Links() (peers []mesh.PeerState) {
-	reachable := t.network.listReachable(t.node)
-	for peer := mesh.NodeID(1); peer <= NodeCount; peer++ {
+	reachable, timely := t.network.listReachable(t.node, suspicionDelay), t.network.listReachable(t.node, lateDelay)
+	for peer := mesh.NodeID(1); peer <= t.network.nodeCount; peer++ {
 		if peer != t.node {
 			peers = append(peers, mesh.PeerState{
-				Member: mesh.Member{Node: peer}, Reachable: slices.Contains(reachable, peer), Reaches: t.network.listReachable(peer),
+				Member: mesh.Member{Node: peer}, Reachable: slices.Contains(reachable, peer), IsLate: !slices.Contains(timely, peer),
+				Reaches: t.network.listReachable(peer, suspicionDelay),
 			})
 		}
 	}

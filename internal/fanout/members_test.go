@@ -1,0 +1,236 @@
+package fanout_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/fanout/fanouttest"
+	"example.com/fieldcam/internal/media"
+)
+
+// replicateFrames publishes the frames with indexes [start, end) at the frame rate: on the acceptors, and then on owner.
+func replicateFrames(c *fanouttest.Cluster, epoch media.Epoch, start, end int, owner mesh.NodeID, acceptors ...mesh.NodeID) {
+	for index := start; index < end; index++ {
+		for _, acceptor := range acceptors {
+			c.Hubs[acceptor].PublishAccepted(epoch, fanouttest.NewDelivery(camera, index))
+		}
+		synctest.Wait()
+		c.PublishFrames(camera, epoch, owner, index, index+1)
+		time.Sleep(fanouttest.FrameInterval)
+	}
+}
+
+func countBytesBetweenSites(c *fanouttest.Cluster) (byteCount int) {
+	for first := range c.Hubs {
+		for second := range c.Hubs {
+			if first < second && second-first != fanouttest.NodeCount {
+				byteCount += c.GetByteCount(first, second)
+			}
+		}
+	}
+	return byteCount
+}
+
+func resumeAfter(index int) fanout.Subscription {
+	return fanout.Subscription{After: media.SeriesSequences{first + media.Sequence(index)}}
+}
+
+func TestNoReplicatedFrameCrossesBetweenSitesAgain(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		var viewers []*fanout.Viewer
+		for _, hub := range c.Hubs {
+			viewers = append(viewers, openViewer(hub, fanout.Subscription{}))
+		}
+		joinBytes := countBytesBetweenSites(c)
+		assert.InEpsilon(t, 2*(fanouttest.KeyframeSize+9*fanouttest.DeltaSize), joinBytes, 0.05, "one GOP to each other site")
+		replicateFrames(c, 1, 10, 35, 1, 2, 3)
+		assert.Less(t, countBytesBetweenSites(c)-joinBytes, fanouttest.DeltaSize)
+		for _, viewer := range viewers {
+			requireFrames(t, viewer, 0, 0, 35)
+		}
+	})
+}
+
+func TestViewerGetsAFrameBeforeTheOwnerReleasesIt(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		replicateFrames(c, 1, 0, 70, 1, 2, 3)
+		c.SetLinks(fanouttest.LinkDown, 1, 2, 5)
+		viewer := openViewer(c.Hubs[5], fanout.Subscription{})
+		requireFrames(t, viewer, 60, 60, 70)
+		c.Hubs[2].PublishAccepted(1, fanouttest.NewDelivery(camera, 70))
+		requireFrames(t, viewer, 70, 70, 71)
+	})
+}
+
+func TestMemberFetchesTheFramesThatReplicationLeftOut(t *testing.T) {
+	for name, skippedEnd := range map[string]int{"two frames": 12, "most of a second": 30} {
+		t.Run(name, func(t *testing.T) {
+			fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+				c.SetMembers(camera, 1, 1, 2, 3)
+				c.PublishFrames(camera, 1, 1, 0, 5)
+				replicateFrames(c, 1, 5, 8, 1, 2, 3)
+				viewer := openViewer(c.Hubs[6], fanout.Subscription{})
+				replicateFrames(c, 1, 8, 10, 1, 2, 3)
+				requireFrames(t, viewer, 0, 0, 10)
+				replicateFrames(c, 1, 10, skippedEnd, 1, 2)
+				replicateFrames(c, 1, skippedEnd, skippedEnd+1, 1, 2, 3)
+				requireFrames(t, viewer, 10, 10, skippedEnd+1)
+				byteCount := c.GetByteCount(1, 3)
+				replicateFrames(c, 1, skippedEnd+1, 50, 1, 2, 3)
+				requireFrames(t, viewer, skippedEnd+1, skippedEnd+1, 50)
+				assert.Less(t, c.GetByteCount(1, 3)-byteCount, fanouttest.DeltaSize)
+			})
+		})
+	}
+}
+
+func TestGapOfTheCameraPassesAMember(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewer := openViewer(c.Hubs[5], fanout.Subscription{})
+		replicateFrames(c, 1, 0, 5, 1, 2, 3)
+		requireFrames(t, viewer, 0, 0, 5)
+		replicateFrames(c, 1, 60, 63, 1, 2, 3)
+		requireFrames(t, viewer, 5, 60, 63)
+	})
+}
+
+func TestFailedSourceDelaysFramesUntilItIsLate(t *testing.T) {
+	faults := map[string][]mesh.NodeID{"stalled": {1, 3, 4, 5, 6}, "cut off from the owner's site": {1, 4}, "cut off from the members": {1, 3}}
+	for name, peers := range faults {
+		t.Run(name, func(t *testing.T) {
+			fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+				c.SetMembers(camera, 1, 1, 2, 3)
+				viewer := openViewer(c.Hubs[5], fanout.Subscription{})
+				replicateFrames(c, 1, 0, 10, 1, 2, 3)
+				requireFrames(t, viewer, 0, 0, 10)
+				c.SetLinks(fanouttest.LinkDown, 2, peers...)
+				replicateFrames(c, 1, 10, 27, 1, 3)
+				requireFrames(t, viewer, 10, 10, 27)
+				assert.False(t, viewer.NeedsOtherNode())
+
+				c.SetLinks(fanouttest.LinkUp, 2, peers...)
+				for index := 27; index < 200; index++ {
+					replicateFrames(c, 1, index, index+1, 1, 2, 3)
+					requireFrames(t, viewer, index, index, index+1)
+				}
+				byteCount := countBytesBetweenSites(c)
+				replicateFrames(c, 1, 200, 220, 1, 2, 3)
+				assert.Less(t, countBytesBetweenSites(c)-byteCount, fanouttest.DeltaSize, "the viewer's site serves it again")
+			})
+		})
+	}
+}
+
+func TestSubscriptionOutlastsATakeover(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewers := []*fanout.Viewer{openViewer(c.Hubs[5], fanout.Subscription{}), openViewer(c.Hubs[6], fanout.Subscription{})}
+		replicateFrames(c, 1, 0, 10, 1, 2, 3)
+		c.SetLinks(fanouttest.LinkDown, 1, 2, 3, 5, 6)
+		time.Sleep(300 * time.Millisecond)
+		c.Hubs[2].SetMembers(camera, 2, 2, 3, 1)
+		c.Hubs[3].SetMembers(camera, 2, 2, 3, 1)
+		replicateFrames(c, 2, 10, 12, 2, 3)
+		for _, viewer := range viewers {
+			assert.EqualValues(t, 2, requireFrames(t, viewer, 0, 0, 12)[11].Epoch)
+		}
+		assert.Zero(t, c.GetMetric(5, "source_changes_total")+c.GetMetric(6, "source_changes_total"))
+		c.Hubs[3].PublishAccepted(1, fanouttest.NewDelivery(camera, 12))
+		assert.Empty(t, takeItems(viewers[1]), "a frame of the ended epoch")
+	})
+}
+
+func TestViewerOfAFailedSiteResumesFromAMemberWithoutViewers(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		replicateFrames(c, 1, 0, 125, 1, 2, 3)
+		c.SetLinks(fanouttest.LinkDown, 1, 2, 3, 5, 6)
+		time.Sleep(300 * time.Millisecond)
+		requireFrames(t, openViewer(c.Hubs[6], resumeAfter(110)), 111, 111, 125)
+	})
+}
+
+func TestMembersDoNotKeepEachOthersSubscriptions(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewers := []*fanout.Viewer{openViewer(c.Hubs[5], fanout.Subscription{}), openViewer(c.Hubs[6], fanout.Subscription{})}
+		replicateFrames(c, 1, 0, 10, 1, 2, 3)
+		c.SetLinks(fanouttest.LinkDown, 1, 2, 3, 5, 6)
+		time.Sleep(time.Second)
+		for _, viewer := range viewers {
+			viewer.Close()
+		}
+		time.Sleep(20 * time.Second)
+		for node := mesh.NodeID(2); node <= 6; node++ {
+			assert.Zero(t, c.Hubs[node].StreamCount(), "node %d", node)
+			assert.Zero(t, c.GetMetric(node, "cache_bytes"), "node %d", node)
+		}
+	})
+}
+
+// TestNoGapUnderRandomFaultsOfMembers moves viewers between nodes while owners change, replication leaves out
+// frames, and single links fail for less than a second.
+func TestNoGapUnderRandomFaultsOfMembers(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+				runMemberFaults(t, c, rand.New(rand.NewPCG(seed, 0)))
+			})
+		})
+	}
+}
+
+func runMemberFaults(t *testing.T, c *fanouttest.Cluster, random *rand.Rand) {
+	const frameCount, roundLength = 900, 45
+	drawNode := func() mesh.NodeID { return mesh.NodeID(1 + random.IntN(len(c.Hubs))) }
+	epoch, members := media.Epoch(1), []mesh.NodeID{1, 2, 3}
+	c.SetMembers(camera, epoch, 1, 2, 3)
+	var viewers [3]*fanout.Viewer
+	var requests [3]fanout.Subscription
+	for index := range viewers {
+		viewers[index] = openViewer(c.Hubs[drawNode()], requests[index])
+	}
+	var link [2]mesh.NodeID
+	for frame := range frameCount {
+		switch frame % roundLength {
+		case 5:
+			link = [2]mesh.NodeID{drawNode(), drawNode()}
+			c.SetLinks(fanouttest.LinkState(1+random.IntN(2)), link[0], link[1])
+		case 15:
+			c.SetLinks(fanouttest.LinkUp, link[0], link[1])
+		case 30:
+			epoch++
+			random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+			c.PublishFrames(camera, epoch-1, members[0], max(0, frame-fanouttest.GOPLength), frame)
+			for _, member := range members {
+				c.Hubs[member].SetMembers(camera, epoch, members[0], members[1], members[2])
+			}
+		}
+		replicateFrames(c, epoch, frame, frame+1, members[0], [][]mesh.NodeID{members[1:2], members[2:], members[1:]}[min(random.IntN(12), 2)]...)
+		for index, viewer := range viewers {
+			for _, item := range takeItems(viewer) {
+				require.Zero(t, item.Gap, "frame %d", frame)
+				require.GreaterOrEqual(t, item.Epoch, requests[index].Epoch)
+				require.Greater(t, item.Frame.Sequence, requests[index].After[media.SeriesMain])
+				requests[index] = fanout.Subscription{Epoch: item.Epoch, After: media.SeriesSequences{item.Frame.Sequence}}
+			}
+			require.Greater(t, requests[index].After[media.SeriesMain]+30, first+media.Sequence(frame), "frame %d", frame)
+			if random.IntN(60) == 0 {
+				viewer.Close()
+				viewers[index] = openViewer(c.Hubs[drawNode()], requests[index])
+			}
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package fanout
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// sourceCheckInterval is the time between checks of the nodes' states. It equals the mesh's heartbeat interval.
+	sourceCheckInterval = 50 * time.Millisecond
+	// sourceRecoveryDuration is how long a node that was late, unreachable or degraded is avoided as a source.
+	sourceRecoveryDuration = time.Second
+)
+
+// sourceHealth tracks which nodes are unfit as a source.
+type sourceHealth struct {
+	// unfitUntil is only used by CheckSources. unfitNodes is an immutable copy of its keys.
+	unfitUntil map[mesh.NodeID]media.Instant
+	unfitNodes atomic.Pointer[map[mesh.NodeID]bool]
+}
+
+func (h *sourceHealth) isFit(node mesh.NodeID) bool {
+	unfit := h.unfitNodes.Load()
+	return unfit == nil || !(*unfit)[node]
+}
+
+// observeNodes reports whether the set of unfit nodes has changed.
+func (h *sourceHealth) observeNodes(now media.Instant, nodes []mesh.PeerState) (hasChanged bool) {
+	for index := range nodes {
+		if state := &nodes[index]; !state.Reachable || state.IsLate || state.Health.Degraded {
+			hasChanged = hasChanged || h.isFit(state.Member.Node)
+			h.unfitUntil[state.Member.Node] = now.Add(sourceRecoveryDuration)
+		}
+	}
+	for node, until := range h.unfitUntil {
+		if now >= until {
+			delete(h.unfitUntil, node)
+			hasChanged = true
+		}
+	}
+	if hasChanged {
+		unfit := map[mesh.NodeID]bool{}
+		for node := range h.unfitUntil {
+			unfit[node] = true
+		}
+		h.unfitNodes.Store(&unfit)
+	}
+	return hasChanged
+}
+
+// CheckSources moves the subscriptions whose source has become late. Run calls it every 50 ms. Tick includes it.
+func (h *Hub) CheckSources(now media.Instant) {
+	if !h.sources.observeNodes(now, h.config.Mesh.ListNodeStates()) {
+		return
+	}
+	for _, s := range h.listStreams() {
+		s.mutex.Lock()
+		if s.upstream != nil {
+			s.updateSource(now)
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// chooseSource returns the member to subscribe to, or zero for none. A node that is no member prefers the member in its own
+// failure domain, so that a frame crosses no link between sites a second time. Otherwise the owner comes first. If no member
+// is fit, this node is probably the slow one, and keeps its source.
+func (s *stream) chooseSource() mesh.NodeID {
+	if s.isOwned() {
+		return 0
+	}
+	var chosen mesh.NodeID
+	for _, member := range s.listMembers() {
+		switch {
+		case !s.isFitSource(member):
+		case !s.isMember() && s.hub.config.Mesh.IsInSameDomain(member):
+			return member
+		case chosen == 0:
+			chosen = member
+		}
+	}
+	switch {
+	case chosen != 0:
+		return chosen
+	case s.upstream != nil && s.hasMember(s.upstream.node) && s.hasReaderOtherThan(s.upstream.node):
+		return s.upstream.node
+	default:
+		return s.owner
+	}
+}
+
+func (s *stream) isFitSource(member mesh.NodeID) bool {
+	h := s.hub
+	switch {
+	case member == 0 || member == h.self || !h.sources.isFit(member):
+		return false
+	case member == s.owner:
+		return true
+	case s.isMember(): // Two members must not keep each other's subscriptions alive.
+		return s.hasReaderOtherThan(member)
+	default:
+		link, _ := mesh.FindState(h.config.Mesh.Links(), member)
+		return !link.Reachable || link.Hears(s.owner) || !h.sources.isFit(s.owner)
+	}
+}
+
+// updateSource starts, moves or ends the upstream subscription, and reports whether it did.
+func (s *stream) updateSource(now media.Instant) (hasChanged bool) {
+	var current, chosen mesh.NodeID
+	if s.upstream != nil {
+		current = s.upstream.node
+	}
+	if s.hasReaderOtherThan(0) || s.upstream != nil && now < s.viewedUntil {
+		chosen = s.chooseSource()
+	}
+	if chosen == current {
+		return false
+	}
+	if s.upstream != nil && chosen != 0 {
+		s.hub.metrics.sourceChanges.Inc()
+		s.silenceUpstream()
+	}
+	if chosen == 0 {
+		s.upstream = nil
+	} else {
+		s.subscribeUpstream(now, chosen)
+	}
+	return true
+}
+
+// hasReaderOtherThan reports whether a viewer, or another node than excluded, reads this stream.
+func (s *stream) hasReaderOtherThan(excluded mesh.NodeID) bool {
+	return len(s.cursors) > 0 || slices.ContainsFunc(s.downstreams, func(d downstream) bool { return d.node != excluded && d.epoch <= s.epoch })
+}
+
+// openMemberLinks keeps the links to all members open, so that a change of source needs no TLS handshake.
+func (s *stream) openMemberLinks() {
+	for _, member := range s.listMembers() {
+		if member != 0 && member != s.hub.self {
+			s.hub.config.Mesh.OpenLink(member)
+		}
+	}
+}
