@@ -57,7 +57,7 @@ func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera, c
 	var running []media.CameraID
 	for _, camera := range cameras {
 		switch current, exists := s.Ownership.Lookup(camera.ID); {
-		case !exists || current.IsAssigned() || len(current.Unsealed) > 0:
+		case !exists || current.IsAssigned() || current.HasUnendedConfigurations():
 			if exists && !current.Revoked { // Its revocation would need a commit before the deletion's.
 				return nil, newUnrevokedError(camera)
 			}

@@ -51,7 +51,7 @@ func TestRefusedDeletionOfACameraWithAnUnsealedEpochRevokesNoKey(t *testing.T) {
 	})
 	require.NoError(t, err)
 	// The key was rotated, and no device has used the new one.
-	records := &unsealedOwnership{record: record.Record{Camera: 1, Revision: 5, KeyGeneration: 2, Unsealed: make([]record.Pair, 1)}}
+	records := &unsealedOwnership{record: record.Record{Camera: 1, Revision: 5, KeyGeneration: 2, Unsealed: make([]record.Configuration, 1)}}
 	server := Server{Config: Config{Store: controlStore, Nodes: control.NewNodeTable(controlStore, logger, nil), Recording: recordings, Ownership: records}}
 	cameras, checked := []*fleet.Camera{{ID: 1}}, checkedRevisions{1: records.record.Revision}
 

@@ -28,14 +28,14 @@ func addCamera(t *testing.T, store control.Store) media.CameraID {
 
 func TestRunningClusterPassesTheEpochsAndCameraIDsFromBeforeARollback(t *testing.T) {
 	store := controltest.NewStore()
-	running := record.Pair{Epoch: 3, Owner: mesh.Member{Node: 1, Process: 1}, Replica: mesh.Member{Node: 2, Process: 1}}
-	_, err := store.Commit(t.Context(), fleet.NewSeedOp(), record.NewSwapOp(&record.Record{Camera: 1, Pair: running}))
+	running := record.Configuration{Epoch: 3, Owner: mesh.Member{Node: 1, Process: 1}, Replica: mesh.Member{Node: 2, Process: 1}}
+	_, err := store.Commit(t.Context(), fleet.NewSeedOp(), record.NewSwapOp(&record.Record{Camera: 1, Configuration: running}))
 	require.NoError(t, err)
 	require.NoError(t, AdvanceStoredCounters(t.Context(), store, time.Hour))
 	advanced, err := record.Decode(control.ListEntries(store, record.KeyPrefix)[0])
 	require.NoError(t, err)
 	assert.Greater(t, advanced.Epoch, running.Epoch+1024)
-	assert.Equal(t, []record.Pair{running}, advanced.Unsealed)
+	assert.Equal(t, []record.Configuration{running}, advanced.Unsealed)
 	assert.Greater(t, addCamera(t, store), media.CameraID(fleet.MaxCameraCount))
 }
 

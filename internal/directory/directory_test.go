@@ -141,7 +141,7 @@ func TestOfflineCameraReportsThatItsProvisionalDeviceIsRefused(t *testing.T) {
 	f.addCameras("patrol", "sealed", "unsealed")
 	for camera, expected := range map[media.CameraID]bool{1: false, 2: true} {
 		f.editRecord(camera, func(edited *record.Record) {
-			edited.EnrolledSpool, edited.ProvisionalSpools, edited.Unsealed = 1, []media.SpoolID{2}, make([]record.Pair, camera-1)
+			edited.EnrolledSpool, edited.ProvisionalSpools, edited.Unsealed = 1, []media.SpoolID{2}, make([]record.Configuration, camera-1)
 		})
 		assert.Equal(t, expected, f.nodes[0].DescribeLocally(f.fleet.GetCamera(camera)).AwaitingApproval)
 	}

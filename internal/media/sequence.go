@@ -5,7 +5,7 @@ import "fmt"
 // CameraID names a camera. The cluster assigns it, starting at 1, and never reuses it.
 type CameraID uint32
 
-// Epoch numbers the successive (owner, replica) pairs of one camera, starting at 1.
+// Epoch numbers the successive owners and configurations of one camera, starting at 1.
 type Epoch uint32
 
 // RunID is drawn at random each time an agent starts.

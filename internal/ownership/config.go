@@ -18,8 +18,8 @@ import (
 type (
 	// Record is a camera's ownership record. It must not be modified.
 	Record = record.Record
-	// Pair names the two processes of one epoch.
-	Pair = record.Pair
+	// Configuration names the processes that serve a camera, and their roles.
+	Configuration = record.Configuration
 	// Load counts the cameras of one node.
 	Load = placement.Load
 )

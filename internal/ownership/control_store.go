@@ -40,7 +40,7 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 			defer context.AfterFunc(ctx, cancel)()
 			return s.commitEdits(caller, ops)
 		}
-		if err := s.bindMembers(ctx, request.NewPairs); err != nil {
+		if err := s.bindMembers(ctx, request.NewConfigurations); err != nil {
 			return nil, err
 		}
 		return s.config.Control.CommitEach(ctx, ops)

@@ -15,5 +15,5 @@ func TestCopiedSpoolMakesTheKeySharedWithinTheEpoch(t *testing.T) {
 	first := c.claimCamera(testCamera)
 	c.nodes[first.Owner.Node].HandleReport(coordinator.Report{Record: first, HasCopiedSpool: true})
 	shared := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return r.GetSharedKeyEnd() == math.MaxInt64 })
-	require.Equal(t, first.Pair, shared.Pair)
+	require.Equal(t, first.Configuration, shared.Configuration)
 }

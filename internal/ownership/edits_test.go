@@ -14,7 +14,7 @@ import (
 
 func TestRevokedTimeIsWithheldUntilApproved(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
-	operator := c.getNonMember(c.claimCamera(testCamera).Pair)
+	operator := c.getNonMember(c.claimCamera(testCamera).Configuration)
 	pending, err := operator.Revoke(t.Context(), []media.CameraID{testCamera})
 	require.NoError(t, err)
 	assert.Empty(t, pending)
@@ -36,9 +36,9 @@ func TestRevocationIsPendingUntilAMemberOfTheLostPairReturns(t *testing.T) {
 	first := c.claimCamera(testCamera)
 	c.killNodes(first.Owner.Node, first.Replica.Node)
 	second := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return r.Epoch > first.Epoch })
-	assert.Equal(t, []ownership.Pair{first.Pair}, second.Unsealed)
+	assert.Equal(t, []ownership.Configuration{first.Configuration}, second.Unsealed)
 
-	operator := c.getNonMember(first.Pair)
+	operator := c.getNonMember(first.Configuration)
 	pending, err := operator.Revoke(t.Context(), []media.CameraID{testCamera})
 	require.NoError(t, err)
 	assert.Equal(t, []media.CameraID{testCamera}, pending)

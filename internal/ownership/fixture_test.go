@@ -138,7 +138,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 }
 
 // getNonMember returns a running node that is not in pair.
-func (c *testCluster) getNonMember(pair ownership.Pair) *testNode {
+func (c *testCluster) getNonMember(pair ownership.Configuration) *testNode {
 	for id, node := range c.nodes {
 		if !pair.HasNode(id) {
 			return node
@@ -163,6 +163,6 @@ func (c *testCluster) waitForRecord(camera media.CameraID, condition func(*owner
 }
 
 func (c *testCluster) claimCamera(camera media.CameraID) *ownership.Record {
-	c.getNonMember(ownership.Pair{}).HandleReport(coordinator.Report{Record: record.New(camera, testKey), Spool: testSpool})
+	c.getNonMember(ownership.Configuration{}).HandleReport(coordinator.Report{Record: record.New(camera, testKey), Spool: testSpool})
 	return c.waitForRecord(camera, (*ownership.Record).IsAssigned)
 }

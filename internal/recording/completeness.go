@@ -64,7 +64,10 @@ func (s *Service) hasPairWithin(camera media.CameraID, absent []control.NodeInfo
 	isAbsent := func(member mesh.Member) bool {
 		return slices.ContainsFunc(absent, func(node control.NodeInfo) bool { return node.ID == member.Node })
 	}
-	isWithin := func(pair record.Pair) bool { return isAbsent(pair.Owner) && isAbsent(pair.Replica) }
+	// Any two members can acknowledge a frame.
+	isWithin := func(configuration record.Configuration) bool {
+		return configuration.CountMembers()-len(slices.DeleteFunc(configuration.ListMembers(), isAbsent)) >= 2
+	}
 	current := registration.Record
-	return isWithin(current.Pair) || isWithin(current.Previous) || slices.ContainsFunc(current.Unsealed, isWithin)
+	return slices.ContainsFunc(current.ListRunningConfigurations(), isWithin) || slices.ContainsFunc(current.Unsealed, isWithin)
 }

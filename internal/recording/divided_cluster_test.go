@@ -112,7 +112,7 @@ func (c dividedCluster) editRecord(camera media.CameraID, edit func(*record.Reco
 func (c dividedCluster) assignPair(camera media.CameraID, owner, replica int) {
 	c.editRecord(camera, func(r *record.Record) {
 		r.MoveToSubcluster(c.nodes[owner].getSubcluster())
-		r.Pair = record.Pair{Epoch: r.Epoch + 1, Owner: c.nodes[owner].config.Mesh.Self(), Replica: c.nodes[replica].config.Mesh.Self()}
+		r.Configuration = record.Configuration{Epoch: r.Epoch + 1, Owner: c.nodes[owner].config.Mesh.Self(), Replica: c.nodes[replica].config.Mesh.Self()}
 	})
 }
 

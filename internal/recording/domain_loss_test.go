@@ -76,7 +76,7 @@ func TestGapsAreUnavailableIfTheAbsentNodesMayHaveAllCopies(t *testing.T) {
 		"pair within the domain": {threeSites, func(c dividedCluster) { c.assignPair(1, 4, 5) }, []int{4, 5}},
 		"unsealed pair within the domain": {threeSites, func(c dividedCluster) {
 			c.assignPair(1, 4, 5)
-			c.editRecord(1, func(r *record.Record) { r.Unsealed = []record.Pair{r.Pair} })
+			c.editRecord(1, func(r *record.Record) { r.Unsealed = []record.Configuration{r.Configuration} })
 			c.assignPair(1, 0, 2)
 		}, []int{4, 5}},
 		"two domains":                {threeSites, func(dividedCluster) {}, []int{3, 5}},

@@ -177,7 +177,7 @@ func (o *Owner) handleReport(report coordinator.Report) {
 	}
 	o.EditRecord(func(r *record.Record) {
 		if r.AddSpool(report.Spool); !r.IsAssigned() {
-			r.Pair = record.Pair{Epoch: r.Epoch + 1, Owner: ownerMember, Replica: replicaMember}
+			r.Configuration = record.Configuration{Epoch: r.Epoch + 1, Owner: ownerMember, Replica: replicaMember}
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 
 // entry is the state of a camera that this node serves, or whose datagrams it has had in the current epoch.
 type entry struct {
-	// Pair repeats that of record, which saves a cache miss per datagram.
-	record.Pair
+	// Configuration repeats that of record, which saves a cache miss per datagram.
+	record.Configuration
 	// isDeferred is set while the camera's owner handles its datagrams in batches.
 	isDeferred bool
 	// hasLoggedFormat says that a refusal of the agent's transport format has been logged.
@@ -41,7 +41,7 @@ func (s *Shard) findEntry(camera media.CameraID) *entry {
 		return e
 	}
 	if current := s.records.Get(s.getRecordIndex(camera)); current != nil {
-		e = &entry{Pair: current.Pair, record: current}
+		e = &entry{Configuration: current.Configuration, record: current}
 		s.entries.Set(camera, e)
 	}
 	return e
@@ -65,11 +65,11 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 		return
 	case e == nil:
 		e = s.findEntry(update.Camera)
-	case !isMember && e.Pair != update.Record.Pair && e.camera == nil && e.sessionCount == 0 && e.agentEpoch == 0:
+	case !isMember && e.Configuration != update.Record.Configuration && e.camera == nil && e.sessionCount == 0 && e.agentEpoch == 0:
 		s.entries.Set(update.Camera, nil)
 	}
-	e.isDeferred = e.isDeferred && e.Pair == update.Record.Pair
-	e.Pair, e.record = update.Record.Pair, update.Record
+	e.isDeferred = e.isDeferred && e.Configuration == update.Record.Configuration
+	e.Configuration, e.record = update.Record.Configuration, update.Record
 	if e.camera != nil {
 		e.camera.activate()
 	}

@@ -78,7 +78,7 @@ func newTestCluster(t testing.TB) *testCluster {
 
 func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 	committed := record.New(camera, c.key.Private.Public())
-	committed.EnrolledSpool, committed.Pair = enrolledSpool, record.Pair{Epoch: epoch, Owner: c.owner.member, Replica: c.replica.member}
+	committed.EnrolledSpool, committed.Configuration = enrolledSpool, record.Configuration{Epoch: epoch, Owner: c.owner.member, Replica: c.replica.member}
 	for _, n := range c.nodes {
 		n.group.ApplyUpdate(coordinator.Update{Camera: camera, Record: committed})
 	}

@@ -21,7 +21,7 @@ func TestKnownIssueCutOffPairStopsServingARevokedKey(t *testing.T) {
 	c.edge = c.owner
 	agent := c.connectAgent()
 	revoked := c.owner.entries.Get(testCamera).record.Clone()
-	revoked.Revoked, revoked.Unsealed, revoked.Pair = true, []record.Pair{revoked.Pair}, record.Pair{Epoch: revoked.Epoch + 1}
+	revoked.Revoked, revoked.Unsealed, revoked.Configuration = true, []record.Configuration{revoked.Configuration}, record.Configuration{Epoch: revoked.Epoch + 1}
 	majority.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: revoked})
 	c.lacksQuorum, c.unreachable = true, majority
 	c.runFor(time.Second)
@@ -38,7 +38,7 @@ func TestKnownIssueProvisionalDeviceIsLiveAfterItsPairHasDied(t *testing.T) {
 	require.Contains(t, c.published, agent.next-1)
 
 	next := c.owner.entries.Get(testCamera).record.Clone()
-	next.Unsealed = []record.Pair{{}}
+	next.Unsealed = []record.Configuration{{}}
 	c.owner.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: next})
 	c.runFor(2 * batchInterval)
 	welcome, _ := c.requestProvisionalSession()

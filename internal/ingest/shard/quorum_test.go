@@ -81,7 +81,7 @@ func TestOnlyTheEnrolledSpoolIsServedWhileAnotherEpochMayRun(t *testing.T) {
 		"no quorum": func(c *testCluster) { c.lacksQuorum = true },
 		"unsealed epoch": func(c *testCluster) {
 			next := c.owner.entries.Get(testCamera).record.Clone()
-			next.Unsealed = []record.Pair{{}}
+			next.Unsealed = []record.Configuration{{}}
 			c.owner.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: next})
 		},
 	} {

@@ -16,7 +16,7 @@ import (
 // swapRolesUnannounced makes the replica the owner, and tells only the members.
 func (c *testCluster) swapRolesUnannounced() {
 	next := c.owner.entries.Get(testCamera).record.Clone()
-	next.Pair = record.Pair{Epoch: next.Epoch + 1, Owner: next.Replica, Replica: next.Owner}
+	next.Configuration = record.Configuration{Epoch: next.Epoch + 1, Owner: next.Replica, Replica: next.Owner}
 	c.owner, c.replica = c.replica, c.owner
 	for _, n := range []*testNode{c.owner, c.replica} {
 		n.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: next})

@@ -45,7 +45,7 @@ func (c *Coordinator) delegateCamera(camera *cameraState) {
 		if target := c.view.ChooseSubcluster(c.now, current); target != c.view.Subcluster() {
 			c.repeatAdoptionRequest(camera, target)
 		}
-	case current.HasMember(c.self) && c.checkOrSchedule(camera, c.getDrainTime(current.Pair)):
+	case current.HasMember(c.self) && c.checkOrSchedule(camera, c.getDrainTime(current.Configuration)):
 		if c.now < camera.adoption.nextRequestAt || c.takeHandOverToken(camera) {
 			c.repeatAdoptionRequest(camera, c.view.ChooseSubcluster(c.now, current))
 		}
@@ -61,7 +61,7 @@ func (c *Coordinator) repeatAdoptionRequest(camera *cameraState, target control.
 }
 
 // getDrainTime returns when this member of pair sends its cameras to other subclusters although no agent asks, or media.Never.
-func (c *Coordinator) getDrainTime(pair record.Pair) media.Instant {
+func (c *Coordinator) getDrainTime(pair record.Configuration) media.Instant {
 	isDraining := func(member mesh.Member) bool { return c.view.IsAlive(member) && c.view.Node(member.Node).Info.Draining }
 	if !isDraining(pair.Owner) && !isDraining(pair.Replica) || pair.Owner != c.self && c.view.IsAlive(pair.Owner) {
 		return media.Never

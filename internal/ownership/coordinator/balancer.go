@@ -38,7 +38,7 @@ type balancer struct {
 }
 
 // chooseSuccessor returns a fitter node that can replace this member's working partner in pair, or nil. camera only breaks ties.
-func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Pair) *placement.Node {
+func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Configuration) *placement.Node {
 	member := pair.GetPartner(c.self)
 	if !c.view.IsAlive(member) {
 		return nil
@@ -56,26 +56,26 @@ func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Pair) *
 
 // planHandOver returns a pair without this member's working partner if a fitter node can replace it.
 // The member that stays makes the change, so a hand-over is a takeover from a live partner.
-func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
-	successor := c.chooseSuccessor(camera.id, camera.record.Pair)
+func (c *Coordinator) planHandOver(camera *cameraState) record.Configuration {
+	successor := c.chooseSuccessor(camera.id, camera.record.Configuration)
 	if successor == nil {
-		return record.Pair{}
+		return record.Configuration{}
 	}
 	own, partner := c.view.Node(c.self.Node), c.view.Node(camera.record.GetPartner(c.self).Node)
 	if partner.IsOnlyDegraded() && !camera.isWatched() && !c.shouldShed(camera, own, partner, successor) {
-		return record.Pair{}
+		return record.Configuration{}
 	}
 	if partner.IsOnlyBehindCongestedLink(own) && !camera.isWatched() { // It would only congest the next link.
-		return record.Pair{}
+		return record.Configuration{}
 	}
 	canWait := !partner.Health.Stopping && !partner.Health.Degraded
-	if !c.checkOrSchedule(camera, camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
-		return record.Pair{}
+	if !c.checkOrSchedule(camera, camera.epochAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
+		return record.Configuration{}
 	}
 	if !camera.status.IsSynchronized {
-		return record.Pair{}
+		return record.Configuration{}
 	}
-	return camera.newPair(own, successor)
+	return camera.newConfiguration(own, successor)
 }
 
 // shouldShed reports whether an unwatched camera leaves a degraded partner. A move adds load, and a stall costs such a camera
@@ -144,9 +144,9 @@ func (c *Coordinator) planRebalancing() {
 		var camera *cameraState
 		camera, movable[move.Replica.Member] = c.takeMovableCamera(movable[move.Replica.Member])
 		if move.NewReplica == nil {
-			c.requestPair(camera, c.completePair(camera, move.Replica), ReasonRebalance)
+			c.requestConfiguration(camera, c.completePair(camera, move.Replica), ReasonRebalance)
 		} else {
-			c.requestPair(camera, camera.newPair(c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
+			c.requestConfiguration(camera, camera.newConfiguration(c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
 		}
 	}
 }
@@ -186,10 +186,10 @@ func (c *Coordinator) findMovableCameras() (movable map[mesh.Member][]*cameraSta
 	})
 	for _, camera := range owned {
 		switch {
-		case camera.requestedPair.IsAssigned():
+		case camera.requestedConfiguration.IsAssigned():
 			requestedCount++
 		// A camera catches up after one epoch change before it gets the next.
-		case camera.phase != phaseIdle || !camera.status.IsSynchronized || c.now.Sub(camera.pairAppliedAt) < placement.StableDuration:
+		case camera.phase != phaseIdle || !camera.status.IsSynchronized || c.now.Sub(camera.epochAppliedAt) < placement.StableDuration:
 		case camera.isWatched():
 			watched = append(watched, camera)
 		default:

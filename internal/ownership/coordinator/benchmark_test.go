@@ -38,7 +38,7 @@ func newStateRecords(cameraCount int) (records []*record.Record) {
 		first := owner - owner%benchmarkSubclusterSize
 		replica := first + (owner+1+round%2+3*(round/2))%benchmarkSubclusterSize
 		added := &record.Record{Camera: media.CameraID(index + 1), Revision: 1}
-		added.Pair = record.Pair{Epoch: 1, Owner: newMember(mesh.NodeID(owner + 1)), Replica: newMember(mesh.NodeID(replica + 1))}
+		added.Configuration = record.Configuration{Epoch: 1, Owner: newMember(mesh.NodeID(owner + 1)), Replica: newMember(mesh.NodeID(replica + 1))}
 		added.Subcluster = control.SubclusterID(owner / benchmarkSubclusterSize)
 		records = append(records, added)
 	}

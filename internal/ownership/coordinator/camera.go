@@ -13,11 +13,11 @@ type cameraState struct {
 	id media.CameraID
 	// record is nil if the camera is not known to exist.
 	record *record.Record
-	// pairAppliedAt is when this process learned of record.Pair.
-	pairAppliedAt media.Instant
-	// countedPair is the pair under which the view counts the camera: the requested or proposed one
+	// epochAppliedAt is when this process learned of record.Configuration.
+	epochAppliedAt media.Instant
+	// countedConfiguration is the pair under which the view counts the camera: the requested or proposed one
 	// if there is one, so that the choices within a batch see each other.
-	countedPair record.Pair
+	countedConfiguration record.Configuration
 	// sealedEpoch is the highest epoch that this process has sealed. It may be ahead of record.
 	sealedEpoch media.Epoch
 	sealedAt    media.Instant
@@ -38,7 +38,7 @@ func (c *Coordinator) getOrCreateCamera(id media.CameraID) *cameraState {
 	if camera == nil {
 		camera = &cameraState{id: id, record: c.records.Get(id), wakeAt: media.Never}
 		if camera.retryAt = c.now; camera.record != nil {
-			camera.pairAppliedAt, camera.countedPair = c.index.findAppliedTime(camera.record), camera.record.Pair
+			camera.epochAppliedAt, camera.countedConfiguration = c.index.findAppliedTime(camera.record), camera.record.Configuration
 		}
 		c.cameras[id] = camera
 	}
@@ -52,7 +52,7 @@ func (c *Coordinator) settleCamera(camera *cameraState) {
 	isSealedAhead := camera.sealedEpoch > 0 && (camera.record == nil || camera.sealedEpoch > camera.record.Epoch)
 	switch {
 	case camera.isWaiting:
-	case camera.isClaimed || camera.requestedPair.IsAssigned() || isSealed || c.now < camera.adoption.expiresAt:
+	case camera.isClaimed || camera.requestedConfiguration.IsAssigned() || isSealed || c.now < camera.adoption.expiresAt:
 		camera.isWaiting, c.waitingCameras = true, append(c.waitingCameras, camera)
 	case !isMember && !isSealedAhead && camera.phase == phaseIdle && len(camera.commands) == 0 && camera.wakeAt == media.Never:
 		delete(c.cameras, camera.id)

@@ -129,7 +129,7 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 	for _, id := range deleted {
 		if c.records.Get(id) != nil {
 			camera := c.getOrCreateCamera(id)
-			camera.sealedEpoch, camera.isClaimed, camera.requestedPair = 0, false, record.Pair{}
+			camera.sealedEpoch, camera.isClaimed, camera.requestedConfiguration = 0, false, record.Configuration{}
 			c.setRecord(camera, nil)
 			c.evaluateCamera(camera)
 		}
@@ -145,10 +145,10 @@ func (c *Coordinator) applyRecord(committed *record.Record) {
 	}
 	c.observeProgress(previous, committed)
 	camera := c.getOrCreateCamera(committed.Camera)
-	if camera.record == nil || camera.record.Pair != committed.Pair {
-		camera.pairAppliedAt = c.now
+	if camera.record == nil || camera.record.Configuration != committed.Configuration {
+		camera.epochAppliedAt = c.now
 		camera.status.IsSynchronized = false
-		camera.isClaimed, camera.isSending, camera.requestedPair, camera.adoption = false, false, record.Pair{}, adoption{}
+		camera.isClaimed, camera.isSending, camera.requestedConfiguration, camera.adoption = false, false, record.Configuration{}, adoption{}
 	}
 	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
 		camera.isClaimed, camera.newSpool, camera.hasCopiedSpool = false, 0, false
@@ -161,7 +161,7 @@ func (c *Coordinator) setRecord(camera *cameraState, committed *record.Record) {
 	c.countRecord(camera.record, -1)
 	c.countRecord(committed, 1)
 	c.index.visitGroups(camera.record, func(group *pairGroup) { delete(group.cameras, camera.id) })
-	c.index.visitGroups(committed, func(group *pairGroup) { group.cameras[camera.id] = camera.pairAppliedAt })
+	c.index.visitGroups(committed, func(group *pairGroup) { group.cameras[camera.id] = camera.epochAppliedAt })
 	camera.record = committed
 	c.records.Set(camera.id, committed)
 	c.updateLoad(camera)
@@ -177,18 +177,18 @@ func (c *Coordinator) countRecord(counted *record.Record, count int) {
 	}
 }
 
-// updateLoad recomputes camera.countedPair.
+// updateLoad recomputes camera.countedConfiguration.
 func (c *Coordinator) updateLoad(camera *cameraState) {
-	var pair record.Pair
+	var pair record.Configuration
 	switch {
 	case camera.record == nil:
 	case camera.proposal != nil && camera.proposal.Revision == camera.record.Revision:
-		pair = camera.proposal.Pair
-	case camera.requestedPair.IsAssigned():
-		pair = camera.requestedPair
+		pair = camera.proposal.Configuration
+	case camera.requestedConfiguration.IsAssigned():
+		pair = camera.requestedConfiguration
 	default:
-		pair = camera.record.Pair
+		pair = camera.record.Configuration
 	}
-	c.view.MoveLoad(camera.countedPair, pair)
-	camera.countedPair = pair
+	c.view.MoveLoad(camera.countedConfiguration, pair)
+	camera.countedConfiguration = pair
 }

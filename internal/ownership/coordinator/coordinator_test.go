@@ -40,8 +40,8 @@ func newTestCoordinator(nodeCount, reachableCount mesh.NodeID, failureDomain str
 }
 
 func (c *Coordinator) addCamera(id media.CameraID, owner, replica mesh.NodeID, isActive bool) {
-	pair := record.Pair{Epoch: 1, Owner: newMember(owner), Replica: newMember(replica)}
-	added := &record.Record{Camera: id, Revision: control.Revision(id), Pair: pair}
+	pair := record.Configuration{Epoch: 1, Owner: newMember(owner), Replica: newMember(replica)}
+	added := &record.Record{Camera: id, Revision: control.Revision(id), Configuration: pair}
 	c.ApplyUpdate(0, added.Revision, []*record.Record{added}, nil)
 	c.HandleReport(0, Report{Record: added, Status: replication.Status{IsSynchronized: true, IsActive: isActive}})
 }

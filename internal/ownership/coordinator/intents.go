@@ -22,10 +22,10 @@ type intents struct {
 	newSpool media.SpoolID
 	// hasCopiedSpool is set until the record says that the key is shared.
 	hasCopiedSpool bool
-	// requestedPair is the pair that should follow the current one, for requestedReason.
-	requestedPair   record.Pair
-	requestedReason Reason
-	commands        []command
+	// requestedConfiguration is the pair that should follow the current one, for requestedReason.
+	requestedConfiguration record.Configuration
+	requestedReason        Reason
+	commands               []command
 	// readCommandCount counts the commands that were submitted before the current read started. Only
 	// for those is the read linearizable.
 	readCommandCount int
@@ -37,8 +37,8 @@ type command struct {
 	onDone func(*record.Record, error)
 }
 
-func (c *Coordinator) requestPair(camera *cameraState, pair record.Pair, reason Reason) {
-	camera.requestedPair, camera.requestedReason = pair, reason
+func (c *Coordinator) requestConfiguration(camera *cameraState, pair record.Configuration, reason Reason) {
+	camera.requestedConfiguration, camera.requestedReason = pair, reason
 	c.updateLoad(camera)
 	c.evaluateCamera(camera)
 }

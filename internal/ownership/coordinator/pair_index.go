@@ -12,8 +12,8 @@ import (
 
 // groupKey is what the cameras of a pairGroup share.
 type groupKey struct {
-	// Pair has no epoch.
-	record.Pair
+	// Configuration has no epoch.
+	record.Configuration
 	subcluster control.SubclusterID
 	// isUnsealed is set if the pair is in the records' Unsealed lists.
 	isUnsealed bool
@@ -44,8 +44,8 @@ type pairIndex struct {
 	recoveredAt media.Instant
 }
 
-func newGroupKey(current *record.Record, pair record.Pair, isUnsealed bool) groupKey {
-	return groupKey{record.Pair{Owner: pair.Owner, Replica: pair.Replica}, current.Subcluster, isUnsealed}
+func newGroupKey(current *record.Record, pair record.Configuration, isUnsealed bool) groupKey {
+	return groupKey{record.Configuration{Owner: pair.Owner, Replica: pair.Replica}, current.Subcluster, isUnsealed}
 }
 
 // visitGroups calls visit for each group that lists the camera of current, which may be nil. It creates missing groups.
@@ -62,16 +62,16 @@ func (i *pairIndex) visitGroups(current *record.Record, visit func(*pairGroup)) 
 		visit(group)
 	}
 	if current.IsAssigned() {
-		visitKey(newGroupKey(current, current.Pair, false))
+		visitKey(newGroupKey(current, current.Configuration, false))
 	}
 	for _, pair := range current.Unsealed {
 		visitKey(newGroupKey(current, pair, true))
 	}
 }
 
-// findAppliedTime returns when this process learned of current.Pair, or zero if it is unassigned.
+// findAppliedTime returns when this process learned of current.Configuration, or zero if it is unassigned.
 func (i *pairIndex) findAppliedTime(current *record.Record) media.Instant {
-	if group := i.groups[newGroupKey(current, current.Pair, false)]; group != nil {
+	if group := i.groups[newGroupKey(current, current.Configuration, false)]; group != nil {
 		return group.cameras[current.Camera]
 	}
 	return 0
@@ -109,17 +109,17 @@ func (c *Coordinator) getScanTime(group *pairGroup) media.Instant {
 	switch {
 	case own == nil:
 	case group.isUnsealed:
-		if c.areNodesRemoved(group.Pair) && c.isInChargeOf(group.subcluster) {
+		if c.areNodesRemoved(group.Configuration) && c.isInChargeOf(group.subcluster) {
 			return c.now
 		}
 	case group.HasMember(c.self):
 		partner := group.GetPartner(c.self)
-		if c.isLate(partner) || !c.view.IsAlive(partner) && c.view.ChooseReplica(0, own) != nil || c.chooseSuccessor(0, group.Pair) != nil {
+		if c.isLate(partner) || !c.view.IsAlive(partner) && c.view.ChooseReplica(0, own) != nil || c.chooseSuccessor(0, group.Configuration) != nil {
 			return c.now
 		}
-		return c.getDrainTime(group.Pair)
+		return c.getDrainTime(group.Configuration)
 	case group.subcluster == c.view.Subcluster():
-		if recoveryAt := c.getRecoveryTime(group.Pair, c.startedAt); recoveryAt != media.Never && c.view.ChooseOwner(0) != nil {
+		if recoveryAt := c.getRecoveryTime(group.Configuration, c.startedAt); recoveryAt != media.Never && c.view.ChooseOwner(0) != nil {
 			return recoveryAt
 		}
 	}

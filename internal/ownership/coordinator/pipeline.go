@@ -13,8 +13,8 @@ type Request struct {
 	Proposals []*record.Record
 	// Origin is the argument of SubmitEditFrom that all Proposals share, or nil.
 	Origin any
-	// NewPairs are the Proposals that name other members. control.NodeTable.Bind must succeed for them before the commit.
-	NewPairs []*record.Record
+	// NewConfigurations are the Proposals that name other members. control.NodeTable.Bind must succeed for them before the commit.
+	NewConfigurations []*record.Record
 
 	priority  priority
 	startedAt media.Instant
@@ -53,7 +53,7 @@ type change struct {
 	// have the watch, and a member tells any that still use the old pair.
 	informedNodes []mesh.NodeID
 	// endingPairs are the pairs whose seals are awaited in phaseSealing.
-	endingPairs               []record.Pair
+	endingPairs               []record.Configuration
 	sealDeadline, sealRetryAt media.Instant
 }
 
@@ -121,7 +121,7 @@ func (c *Coordinator) flushEffects() {
 		}
 		request.Cameras, request.Proposals = append(request.Cameras, camera.id), append(request.Proposals, camera.proposal)
 		if camera.reason != ReasonEdit && camera.reason != ReasonMetadata && camera.reason != ReasonRenewal {
-			request.NewPairs = append(request.NewPairs, camera.proposal)
+			request.NewConfigurations = append(request.NewConfigurations, camera.proposal)
 		}
 	}
 	c.commitQueue = nil
@@ -188,7 +188,7 @@ func (c *Coordinator) proposeChange(camera *cameraState) {
 	}
 	c.updateLoad(camera)
 	camera.informedNodes = []mesh.NodeID{camera.proposal.Owner.Node, camera.proposal.Replica.Node, camera.adoption.requester}
-	for _, pair := range camera.record.ListRunningPairs() {
+	for _, pair := range camera.record.ListRunningConfigurations() {
 		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
 			if c.view.IsAlive(member) {
 				camera.informedNodes = append(camera.informedNodes, member.Node)

@@ -58,24 +58,24 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 		camera.newSpool = 0
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool && !camera.record.HasReplacedSpool
-	hasEnded := func(unsealed record.Pair) bool { return c.hasEnded(camera.record, unsealed) }
+	hasEnded := func(unsealed record.Configuration) bool { return c.hasEnded(camera.record, unsealed) }
 	pair, reason := c.planPair(camera)
 	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
-	endsPrevious := camera.record.Previous.IsAssigned() && camera.record.Owner == c.self
+	endsPrevious := len(camera.record.Previous) > 0 && camera.record.Owner == c.self
 	if !pair.IsAssigned() {
-		isPreviousDue := endsPrevious && c.checkOrSchedule(camera, camera.pairAppliedAt.Add(previousLifetime))
+		isPreviousDue := endsPrevious && c.checkOrSchedule(camera, camera.epochAppliedAt.Add(previousLifetime))
 		if !addsSpool && !camera.hasCopiedSpool && !isPreviousDue && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
 			return nil, 0
 		}
-		pair, reason = camera.record.Pair, ReasonMetadata
+		pair, reason = camera.record.Configuration, ReasonMetadata
 	}
 	next := camera.record.Clone()
-	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
-	if pair != camera.record.Pair {
+	next.Configuration, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
+	if pair != camera.record.Configuration {
 		next.MoveToSubcluster(c.view.Subcluster())
 	}
 	if endsPrevious {
-		next.Previous = record.Pair{}
+		next.Previous = nil
 	}
 	if next.HasReplacedSpool = next.HasReplacedSpool || camera.hasCopiedSpool; addsSpool {
 		next.AddSpool(camera.newSpool)
@@ -86,14 +86,14 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 // hasEnded reports whether an epoch in current.Unsealed is known to have stopped.
 // A member's node knows: it has either applied that newer record or restarted. A node that was removed
 // from the cluster no longer serves it.
-func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
+func (c *Coordinator) hasEnded(current *record.Record, pair record.Configuration) bool {
 	if pair.HasNode(c.self.Node) {
 		return true
 	}
 	return current.Revision <= c.observedRevision && c.areNodesRemoved(pair) && c.isInChargeOf(current.Subcluster)
 }
 
-func (c *Coordinator) areNodesRemoved(pair record.Pair) bool {
+func (c *Coordinator) areNodesRemoved(pair record.Configuration) bool {
 	return c.view.Node(pair.Owner.Node) == nil && c.view.Node(pair.Replica.Node) == nil
 }
 
@@ -104,13 +104,13 @@ func (c *Coordinator) isInChargeOf(subcluster control.SubclusterID) bool {
 }
 
 // planPair returns the pair that should follow the camera's current one, or an unassigned pair.
-func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
+func (c *Coordinator) planPair(camera *cameraState) (record.Configuration, Reason) {
 	switch {
 	case c.view.Node(c.self.Node) == nil:
-		return record.Pair{}, 0
+		return record.Configuration{}, 0
 	case !camera.record.IsAssigned():
 		if !c.shouldAdopt(camera) && !c.shouldClaim(camera) {
-			return record.Pair{}, 0
+			return record.Configuration{}, 0
 		}
 		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonClaim
 	case c.shouldAdopt(camera):
@@ -120,13 +120,13 @@ func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 	case c.needsTakeover(camera):
 		return c.completePair(camera, c.view.Node(c.self.Node)), ReasonTakeover
 	}
-	if requested := camera.requestedPair; requested.IsAssigned() {
+	if requested := camera.requestedConfiguration; requested.IsAssigned() {
 		// A move to a node that then fails at once leaves its new replica without the live position.
 		isRisky := camera.requestedReason == ReasonRebalance && (c.isLate(requested.Owner) || c.isLate(requested.Replica))
 		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) && !isRisky {
 			return requested, camera.requestedReason
 		}
-		camera.requestedPair = record.Pair{}
+		camera.requestedConfiguration = record.Configuration{}
 		c.updateLoad(camera)
 	}
 	return c.planHandOver(camera), ReasonHandOver
@@ -139,17 +139,17 @@ func (c *Coordinator) shouldClaim(camera *cameraState) bool {
 
 // completePair returns the camera's next pair with owner and the best replica for it. The pair is
 // unassigned if owner is nil or has no possible replica.
-func (c *Coordinator) completePair(camera *cameraState, owner *placement.Node) record.Pair {
+func (c *Coordinator) completePair(camera *cameraState, owner *placement.Node) record.Configuration {
 	if owner == nil {
-		return record.Pair{}
+		return record.Configuration{}
 	}
 	replica := c.view.ChooseReplica(camera.id, owner)
 	if replica == nil {
-		return record.Pair{}
+		return record.Configuration{}
 	}
-	return camera.newPair(owner, replica)
+	return camera.newConfiguration(owner, replica)
 }
 
-func (s *cameraState) newPair(owner, replica *placement.Node) record.Pair {
-	return record.Pair{Epoch: s.record.Epoch + 1, Owner: owner.Member, Replica: replica.Member}
+func (s *cameraState) newConfiguration(owner, replica *placement.Node) record.Configuration {
+	return record.Configuration{Epoch: s.record.GetEndEpoch(), Owner: owner.Member, Replica: replica.Member}
 }

@@ -86,7 +86,7 @@ func TestOtherNodesLeaveATakeoverToASurvivorThatMakesProgress(t *testing.T) {
 	}
 	for id := range media.CameraID(10) {
 		now, next := newInstant(1)*media.Instant(id+1), c.Lookup(id+1).Clone()
-		next.Revision, next.Pair = control.Revision(100+id), record.Pair{Epoch: 2, Owner: newMember(2), Replica: newMember(3)}
+		next.Revision, next.Configuration = control.Revision(100+id), record.Configuration{Epoch: 2, Owner: newMember(2), Replica: newMember(3)}
 		c.ApplyUpdate(now, next.Revision, []*record.Record{next}, nil)
 		c.Tick(now)
 		require.Empty(t, c.TakeEffects().Requests)

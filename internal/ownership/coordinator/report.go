@@ -43,9 +43,9 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		camera.newSpool = report.Spool
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool || report.HasCopiedSpool
-	if pair := camera.record.Pair; report.HasWaitingViewer {
+	if pair := camera.record.Configuration; report.HasWaitingViewer {
 		camera.status.Demand |= media.DemandWatched
-	} else if pair == report.Record.Pair {
+	} else if pair == report.Record.Configuration {
 		if camera.status = report.Status; report.IsUnserved {
 			camera.isSending = true
 			c.evacuateCamera(camera)
@@ -55,7 +55,7 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		}
 		if report.MinEpoch > pair.Epoch {
 			pair.Epoch = report.MinEpoch
-			camera.requestedPair, camera.requestedReason = pair, ReasonRenewal
+			camera.requestedConfiguration, camera.requestedReason = pair, ReasonRenewal
 		}
 	}
 	c.evaluateCamera(camera)

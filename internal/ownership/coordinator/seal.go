@@ -32,13 +32,13 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 	current, proposal := camera.record, camera.proposal
 	camera.endingPairs, camera.sealDeadline = nil, c.now
 	switch {
-	case current.Pair == proposal.Pair:
+	case current.Configuration == proposal.Configuration:
 	case c.canMoveWithoutSeal(camera):
-		proposal.Previous = current.Pair
+		proposal.Previous = record.ConfigurationList{current.Configuration}
 	default:
-		proposal.Previous = record.Pair{}
-		for _, pair := range current.ListRunningPairs() {
-			if pair == current.Pair || !c.hasPreviousEnded(camera) {
+		proposal.Previous = nil
+		for _, pair := range current.ListRunningConfigurations() {
+			if pair == current.Configuration || !c.hasPreviousEnded(camera) {
 				c.startSeal(camera, pair)
 			}
 		}
@@ -63,17 +63,17 @@ func (c *Coordinator) canMoveWithoutSeal(camera *cameraState) bool {
 // applying the record, and a replica is synchronized only after that.
 func (c *Coordinator) hasPreviousEnded(camera *cameraState) bool {
 	current := camera.record
-	return !current.Previous.IsAssigned() || current.Owner == c.self || current.Replica == c.self && camera.status.IsSynchronized
+	return len(current.Previous) == 0 || current.Owner == c.self || current.Replica == c.self && camera.status.IsSynchronized
 }
 
-func (c *Coordinator) startSeal(camera *cameraState, pair record.Pair) {
+func (c *Coordinator) startSeal(camera *cameraState, pair record.Configuration) {
 	if pair.HasNode(c.self.Node) {
 		c.sealLocally(camera, pair.Epoch)
 		return
 	}
 	silentSince := c.now
 	if !c.reachesAnyNode(pair) {
-		silentSince = min(c.now, max(c.getFailureTime(pair.Owner, camera.pairAppliedAt), c.getFailureTime(pair.Replica, camera.pairAppliedAt)))
+		silentSince = min(c.now, max(c.getFailureTime(pair.Owner, camera.epochAppliedAt), c.getFailureTime(pair.Replica, camera.epochAppliedAt)))
 	}
 	camera.endingPairs, camera.sealDeadline = append(camera.endingPairs, pair), max(camera.sealDeadline, silentSince.Add(sealTimeout))
 }
@@ -95,7 +95,7 @@ func (c *Coordinator) handleSealConfirmation(from mesh.NodeID, sealed cameraEpoc
 	if camera == nil || camera.phase != phaseSealing {
 		return
 	}
-	isConfirmed := func(pair record.Pair) bool { return pair.Epoch == sealed.Epoch && pair.HasNode(from) }
+	isConfirmed := func(pair record.Configuration) bool { return pair.Epoch == sealed.Epoch && pair.HasNode(from) }
 	if camera.endingPairs = slices.DeleteFunc(camera.endingPairs, isConfirmed); len(camera.endingPairs) == 0 {
 		c.queueCommit(camera)
 	}

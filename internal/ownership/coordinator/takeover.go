@@ -61,7 +61,7 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	}
 	node := c.view.Node(partner.Node)
 	if node == nil || node.Reachable {
-		return c.checkOrSchedule(camera, camera.pairAppliedAt.Add(restartDelay))
+		return c.checkOrSchedule(camera, camera.epochAppliedAt.Add(restartDelay))
 	}
 	// Nodes that were absent together return a few heartbeats apart.
 	if !c.checkOrSchedule(camera, c.view.MajorityReachedAt().Add(partialPartitionDelay)) {
@@ -73,14 +73,14 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 		dampingDelay, isPartialPartition = node.SuspicionDelay(), c.view.IsReachedByPeer(partner.Node)
 	}
 	if isPartialPartition {
-		return c.checkOrSchedule(camera, max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay+roleFactor*partialPartitionDelay))
+		return c.checkOrSchedule(camera, max(node.ChangedAt, camera.epochAppliedAt).Add(dampingDelay+roleFactor*partialPartitionDelay))
 	}
 	return c.checkOrSchedule(camera, node.ChangedAt.Add(dampingDelay))
 }
 
 // getRecoveryTime returns the time from which a process outside pair may replace it, or media.Never. That is once both members
 // have failed, or once the survivor has taken over no camera for recoveryDelay. appliedAt is when this process learned of pair.
-func (c *Coordinator) getRecoveryTime(pair record.Pair, appliedAt media.Instant) media.Instant {
+func (c *Coordinator) getRecoveryTime(pair record.Configuration, appliedAt media.Instant) media.Instant {
 	ownerFailedAt, replicaFailedAt := c.getFailureTime(pair.Owner, appliedAt), c.getFailureTime(pair.Replica, appliedAt)
 	firstFailedAt, deadline := min(ownerFailedAt, replicaFailedAt), max(ownerFailedAt, replicaFailedAt)
 	switch survivor := c.findSurvivor(pair); {
@@ -103,10 +103,10 @@ func (c *Coordinator) getRecoveryTime(pair record.Pair, appliedAt media.Instant)
 // observeProgress notes the replacement of a failed member. While the node that should make such changes is making them, the
 // others stay out: their commits would only conflict, and slow the control store further.
 func (c *Coordinator) observeProgress(previous, next *record.Record) {
-	if previous == nil || !previous.IsAssigned() || !next.IsAssigned() || previous.Pair == next.Pair || next.Subcluster != c.view.Subcluster() {
+	if previous == nil || !previous.IsAssigned() || !next.IsAssigned() || previous.Configuration == next.Configuration || next.Subcluster != c.view.Subcluster() {
 		return
 	}
-	if survivor := c.findSurvivor(previous.Pair); survivor == nil {
+	if survivor := c.findSurvivor(previous.Configuration); survivor == nil {
 		c.index.recoveredAt = c.now
 	} else if !c.view.IsAlive(previous.GetPartner(survivor.Member)) {
 		c.index.takenOverAt[survivor.Info.ID] = c.now
@@ -114,7 +114,7 @@ func (c *Coordinator) observeProgress(previous, next *record.Record) {
 }
 
 // findSurvivor returns the node of the first member of pair that is alive, or nil.
-func (c *Coordinator) findSurvivor(pair record.Pair) *placement.Node {
+func (c *Coordinator) findSurvivor(pair record.Configuration) *placement.Node {
 	for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
 		if c.view.IsAlive(member) {
 			return c.view.Node(member.Node)
@@ -124,17 +124,17 @@ func (c *Coordinator) findSurvivor(pair record.Pair) *placement.Node {
 }
 
 // planRecovery returns a new pair for a camera of other processes of this subcluster, from getRecoveryTime on.
-func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
-	current := camera.record.Pair
+func (c *Coordinator) planRecovery(camera *cameraState) record.Configuration {
+	current := camera.record.Configuration
 	if camera.record.Subcluster != c.view.Subcluster() {
-		return record.Pair{}
+		return record.Configuration{}
 	}
-	deadline := c.getRecoveryTime(current, camera.pairAppliedAt)
+	deadline := c.getRecoveryTime(current, camera.epochAppliedAt)
 	if deadline != media.Never && !c.view.IsResponsible(camera.id) {
 		deadline = max(deadline.Add(recoveryDelay), c.index.recoveredAt.Add(recoveryDelay))
 	}
 	if !c.checkOrSchedule(camera, deadline) {
-		return record.Pair{}
+		return record.Configuration{}
 	}
 	if survivor := c.findSurvivor(current); survivor != nil {
 		return c.completePair(camera, survivor)
@@ -142,7 +142,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 	// After a restart of both nodes, the former placement is balanced and holds the camera's recordings.
 	owner, replica := c.view.Node(current.Owner.Node), c.view.Node(current.Replica.Node)
 	if owner != nil && replica != nil && owner.CanPairWith(replica) && owner.Penalty()+replica.Penalty() == 0 {
-		return camera.newPair(owner, replica)
+		return camera.newConfiguration(owner, replica)
 	}
 	return c.completePair(camera, c.view.ChooseOwner(camera.id))
 }
@@ -165,7 +165,7 @@ func (c *Coordinator) getFailureTime(member mesh.Member, appliedAt media.Instant
 }
 
 // reachesAnyNode reports whether any process of either member's node is reachable.
-func (c *Coordinator) reachesAnyNode(pair record.Pair) bool {
+func (c *Coordinator) reachesAnyNode(pair record.Configuration) bool {
 	owner, replica := c.view.Node(pair.Owner.Node), c.view.Node(pair.Replica.Node)
 	return (owner != nil && owner.Reachable) || (replica != nil && replica.Reachable)
 }

@@ -39,7 +39,7 @@ func TestAddressesStartWithTheMembersAndAlternateDomains(t *testing.T) {
 	nodes := newNodes(60, 12)
 	topology, useCounts := NewTopology(nodes), map[control.NodeID]int{}
 	for camera := range media.CameraID(1200) {
-		current := &record.Record{Pair: record.Pair{Owner: mesh.Member{Node: 26}, Replica: mesh.Member{Node: 30}}}
+		current := &record.Record{Configuration: record.Configuration{Owner: mesh.Member{Node: 26}, Replica: mesh.Member{Node: 30}}}
 		current.Subcluster = 2
 		addressed := findAddressedNodes(t, nodes, topology.ListAddresses(camera, current))
 		require.Len(t, addressed, MaxAddressedNodes)

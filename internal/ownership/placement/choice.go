@@ -62,12 +62,12 @@ func (n *Node) IsOnlyBehindCongestedLink(partner *Node) bool {
 }
 
 // MoveLoad moves one camera between two pairs, either of which may be unassigned.
-func (v *View) MoveLoad(from, to record.Pair) {
+func (v *View) MoveLoad(from, to record.Configuration) {
 	v.addLoad(from, -1)
 	v.addLoad(to, 1)
 }
 
-func (v *View) addLoad(pair record.Pair, count int) {
+func (v *View) addLoad(pair record.Configuration, count int) {
 	if !pair.IsAssigned() {
 		return
 	}

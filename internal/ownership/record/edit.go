@@ -24,7 +24,7 @@ var (
 
 // Edit changes a private copy of a record and reports whether it changed anything. An Edit is
 // idempotent, because it is applied again whenever the outcome of a commit is unknown. Every Edit
-// that changes what an assigned record admits also changes its Pair, which ends the camera's epoch.
+// that changes what an assigned record admits also replaces its Configuration, which the coordinator then ends.
 type Edit func(*Record) (isChanged bool, err error)
 
 // Revoke returns the Edit that revokes the current key at cluster time now.
@@ -86,7 +86,7 @@ func ApproveSpool(spool media.SpoolID) Edit {
 		}
 		r.EnrolledSpool, r.ProvisionalSpools = spool, slices.Delete(r.ProvisionalSpools, index, index+1)
 		r.ApprovalRevision, r.HasReplacedSpool = r.Revision, true
-		r.Epoch++
+		r.Renew()
 		return true, nil
 	}
 }
@@ -100,7 +100,7 @@ func ApproveWithheld(r *Record) (bool, error) {
 		r.ApprovedUntil = max(r.ApprovedUntil, withheld.End)
 	}
 	r.Withheld = nil
-	r.Epoch++
+	r.Renew()
 	return true, nil
 }
 
@@ -133,7 +133,10 @@ func (r *Record) AddSpool(spool media.SpoolID) {
 }
 
 // clearMembers starts an epoch that no process serves.
-func (r *Record) clearMembers() { r.Pair, r.Previous = Pair{Epoch: r.Epoch + 1}, Pair{} }
+func (r *Record) clearMembers() { r.Configuration = Configuration{Epoch: r.GetEndEpoch()} }
+
+// Renew replaces the configuration by one with the same roles and the next reservation.
+func (r *Record) Renew() { r.Epoch, r.EpochIndex = r.GetEndEpoch(), 0 }
 
 // addWithheld appends a range. Past the limit of a Welcome it merges the two oldest, which withholds
 // more and never less.

@@ -14,7 +14,7 @@ import (
 
 // A new spool has seen no epoch, so its owner grants it the one that the restore has left in the record.
 func TestKnownIssueSecondRestoreSkipsTheEpochsOfTheFirst(t *testing.T) {
-	backup := newEntry(&Record{Camera: 1, Revision: 1, Pair: Pair{Epoch: 7}})
+	backup := newEntry(&Record{Camera: 1, Revision: 1, Configuration: Configuration{Epoch: 7}})
 	restoreRecord := func(age time.Duration) *Record {
 		entry, err := AdvanceForRestore(backup, age)
 		require.NoError(t, err)

@@ -84,7 +84,10 @@ func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision contro
 	merged.inheritSharedKeyEnd(later)
 	merged.addFootageSubclusters(slices.Concat(later.ListFootageSubclusters(), lost.ListFootageSubclusters()))
 	merged.HasUnknownFootage = later.HasUnknownFootage || lost.HasUnknownFootage
-	merged.Epoch = max(merged.Epoch, later.Epoch)
+	if !merged.IsSameAs(later.Configuration) && merged.Epoch < later.GetEndEpoch() {
+		merged.Renew()
+		merged.Epoch = max(merged.Epoch, later.GetEndEpoch())
+	}
 	return NewSwapOp(merged).Value, nil
 }
 
@@ -138,7 +141,7 @@ func mergeRecords(current, surviving control.Entry, mergeEdits func(present, ear
 	}
 	merged.inheritSharedKeyEnd(present)
 	merged.inheritSharedKeyEnd(earlier)
-	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
+	merged.Configuration, merged.Previous, merged.Unsealed, merged.Revision = present.Configuration, present.Previous, present.Unsealed, present.Revision
 	merged.Subclusters = present.Subclusters
 	// A copy may lack the last epochs of its cluster. Half of the margin covers those, and the other half lets the
 	// copies of one cluster return without each ending the epoch.
@@ -153,7 +156,7 @@ func mergeRecords(current, surviving control.Entry, mergeEdits func(present, ear
 
 // skipToEpoch ends the epoch outside a coordinator. Nobody has sealed it, so the coordinators must.
 func (r *Record) skipToEpoch(minEpoch media.Epoch) {
-	r.Unsealed = append(r.Unsealed, r.ListRunningPairs()...)
+	r.Previous, r.Unsealed = nil, append(r.Unsealed, r.ListRunningConfigurations()...)
 	r.clearMembers()
 	r.Epoch = max(r.Epoch, minEpoch)
 }

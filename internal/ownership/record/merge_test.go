@@ -19,9 +19,9 @@ func TestMergeAfterARestoreKeepsTheLaterKeyAndAnyRevocation(t *testing.T) {
 		generation uint32
 		isRevoked  bool
 	}
-	running := Pair{Epoch: 50_000, Owner: mesh.Member{Node: 1, Process: 1}, Replica: mesh.Member{Node: 2, Process: 1}}
-	newEntry := func(state keyState, pair Pair) control.Entry {
-		op := NewSwapOp(&Record{Pair: pair, PublicKey: wire.PublicKey{state.key}, KeyGeneration: state.generation, Revoked: state.isRevoked})
+	running := Configuration{Epoch: 50_000, Owner: mesh.Member{Node: 1, Process: 1}, Replica: mesh.Member{Node: 2, Process: 1}}
+	newEntry := func(state keyState, pair Configuration) control.Entry {
+		op := NewSwapOp(&Record{Configuration: pair, PublicKey: wire.PublicKey{state.key}, KeyGeneration: state.generation, Revoked: state.isRevoked})
 		return control.Entry{Key: op.Key, Value: op.Value, Revision: 1}
 	}
 	for name, test := range map[string]struct{ current, surviving, expected keyState }{
@@ -31,7 +31,7 @@ func TestMergeAfterARestoreKeepsTheLaterKeyAndAnyRevocation(t *testing.T) {
 		"revoked before, rotated after": {keyState{3, 2, false}, keyState{1, 1, true}, keyState{3, 2, false}},
 		"rotated before, revoked after": {keyState{1, 1, true}, keyState{2, 2, false}, keyState{1, 1, true}},
 	} {
-		value, err := MergeSurviving(newEntry(test.current, running), newEntry(test.surviving, Pair{Epoch: 7}), true)
+		value, err := MergeSurviving(newEntry(test.current, running), newEntry(test.surviving, Configuration{Epoch: 7}), true)
 		require.NoError(t, err, name)
 		merged, err := Decode(control.Entry{Key: FormatKey(0), Value: value, Revision: 1})
 		require.NoError(t, err, name)
@@ -106,9 +106,9 @@ func TestMergeAfterARestoreWithholdsFromTheRevocationToTheRotation(t *testing.T)
 
 func TestMergeAfterARestorePassesTheEpochOfEveryCopyOnce(t *testing.T) {
 	mergeEpochs := func(current, surviving media.Epoch) media.Epoch {
-		entry := newEntry(&Record{Camera: 1, Revision: 1000, Pair: Pair{Epoch: current}})
+		entry := newEntry(&Record{Camera: 1, Revision: 1000, Configuration: Configuration{Epoch: current}})
 		var err error
-		entry.Value, err = MergeSurviving(entry, newEntry(&Record{Camera: 1, Revision: 1, Pair: Pair{Epoch: surviving}}), true)
+		entry.Value, err = MergeSurviving(entry, newEntry(&Record{Camera: 1, Revision: 1, Configuration: Configuration{Epoch: surviving}}), true)
 		require.NoError(t, err)
 		merged, err := Decode(entry)
 		require.NoError(t, err)

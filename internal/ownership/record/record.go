@@ -8,35 +8,9 @@ import (
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
-
-// Pair names the two processes that serve one epoch of a camera.
-type Pair struct {
-	Epoch media.Epoch `json:"epoch"`
-	// Owner and Replica are zero while the camera is unassigned.
-	Owner   mesh.Member `json:"owner,omitzero"`
-	Replica mesh.Member `json:"replica,omitzero"`
-}
-
-// IsAssigned reports whether the pair has members.
-func (p Pair) IsAssigned() bool { return p.Owner != mesh.Member{} }
-
-// HasMember reports whether member is the owner or the replica.
-func (p Pair) HasMember(member mesh.Member) bool { return p.Owner == member || p.Replica == member }
-
-// HasNode reports whether the owner or the replica is a process of node.
-func (p Pair) HasNode(node mesh.NodeID) bool { return p.Owner.Node == node || p.Replica.Node == node }
-
-// GetPartner returns the member of the pair that is not member.
-func (p Pair) GetPartner(member mesh.Member) mesh.Member {
-	if p.Owner == member {
-		return p.Replica
-	}
-	return p.Owner
-}
 
 // Record holds everything that fencing needs to know about one camera. It changes only by
 // compare-and-swap on Revision.
@@ -44,18 +18,21 @@ type Record struct {
 	// Camera and Revision come from the entry's key and metadata, so the stored value omits them.
 	Camera   media.CameraID   `json:"-" cbor:"camera"`
 	Revision control.Revision `json:"-" cbor:"revision"`
-	Pair
-	// Previous is the pair from which a working camera was moved without a seal. Owner is one of its members,
-	// and stops it by applying this record. The end of Pair must seal it too, unless that is known. Owner removes it later.
-	Previous Pair `json:"previous,omitzero"`
-	// Unsealed lists earlier epochs that were replaced while both members were unreachable. Each may
-	// still be running.
-	Unsealed []Pair `json:"unsealed_epochs,omitempty"`
+	// Configuration is at the highest epoch that is known to have been promised. A process advances its own copy of the
+	// record within the reservation, with no change of Revision.
+	Configuration
+	// IsEpochAhead is set on such a copy, whose Epoch is above the stored one.
+	IsEpochAhead bool `json:"-" cbor:"ahead,omitempty"`
+	// Previous lists the earlier configurations that are not known to have ended. An owner serves only when it knows that they have.
+	Previous ConfigurationList `json:"previous,omitempty"`
+	// Unsealed lists the earlier configurations for which owners do not wait, because too many of their members were unreachable.
+	// Each may still be running.
+	Unsealed []Configuration `json:"unsealed_epochs,omitempty"`
 	Subclusters
 
 	PublicKey     wire.PublicKey `json:"public_key"`
 	KeyGeneration uint32         `json:"key_generation"`
-	// Revoked refuses PublicKey. The revocation is pending while Unsealed is not empty.
+	// Revoked refuses PublicKey. The revocation is pending while HasUnendedConfigurations reports true.
 	Revoked   bool            `json:"revoked,omitempty"`
 	RevokedAt media.Timestamp `json:"revoked_at,omitzero"`
 	// RotatedAt is the cluster time of the last RotateKey, or zero if it is unknown.
@@ -92,23 +69,41 @@ func New(camera media.CameraID, publicKey wire.PublicKey) *Record {
 // Clone returns a deep copy of r.
 func (r *Record) Clone() *Record {
 	clone := *r
+	clone.Previous = slices.Clone(r.Previous)
 	clone.Unsealed = slices.Clone(r.Unsealed)
 	clone.Withheld = slices.Clone(r.Withheld)
 	clone.ProvisionalSpools = slices.Clone(r.ProvisionalSpools)
 	return &clone
 }
 
-// ListRunningPairs returns the pairs that a change of r.Pair must seal, or else add to Unsealed.
-func (r *Record) ListRunningPairs() []Pair {
-	return slices.DeleteFunc([]Pair{r.Previous, r.Pair}, func(pair Pair) bool { return !pair.IsAssigned() })
+// AtEpoch returns a copy of r that is advanced to epoch, or r itself unless epoch is a later one of its reservation.
+func (r *Record) AtEpoch(epoch media.Epoch) *Record {
+	if epoch <= r.Epoch || !r.Reserves(epoch) {
+		return r
+	}
+	advanced := *r
+	advanced.Configuration, advanced.IsEpochAhead = r.Configuration.AtEpoch(epoch), true
+	return &advanced
 }
+
+// ListRunningConfigurations returns the configurations that must end before one that follows r.Configuration serves.
+func (r *Record) ListRunningConfigurations() []Configuration {
+	running := slices.Clone(r.Previous)
+	if r.IsAssigned() {
+		running = append(running, r.Configuration)
+	}
+	return running
+}
+
+// HasUnendedConfigurations reports whether an earlier configuration may still be running.
+func (r *Record) HasUnendedConfigurations() bool { return len(r.Previous)+len(r.Unsealed) > 0 }
 
 // AdmitsOnlyEnrolledSpool reports whether another epoch may be serving the enrolled spool, for a node with or without a quorum.
 func (r *Record) AdmitsOnlyEnrolledSpool(hasQuorum bool) bool {
 	return (!hasQuorum || len(r.Unsealed) > 0) && r.EnrolledSpool != 0
 }
 
-// IsUnsealed reports whether epoch is in r.Unsealed.
+// IsUnsealed reports whether a configuration in r.Unsealed reserves epoch.
 func (r *Record) IsUnsealed(epoch media.Epoch) bool {
-	return slices.ContainsFunc(r.Unsealed, func(pair Pair) bool { return pair.Epoch == epoch })
+	return slices.ContainsFunc(r.Unsealed, func(unsealed Configuration) bool { return unsealed.Reserves(epoch) })
 }

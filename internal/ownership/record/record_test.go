@@ -17,9 +17,9 @@ import (
 )
 
 func newFullRecord() *Record {
-	pair := Pair{Epoch: 7, Owner: mesh.Member{Node: 1, Process: math.MaxUint64}, Replica: mesh.Member{Node: 2, Process: 5}}
+	pair := Configuration{Epoch: 7, Owner: mesh.Member{Node: 1, Process: math.MaxUint64}, Replica: mesh.Member{Node: 2, Process: 5}}
 	return &Record{
-		Camera: 214, Revision: 9, Pair: pair, Unsealed: []Pair{pair}, PublicKey: wire.PublicKey{1}, KeyGeneration: 2,
+		Camera: 214, Revision: 9, Configuration: pair, Unsealed: []Configuration{pair}, PublicKey: wire.PublicKey{1}, KeyGeneration: 2,
 		Revoked: true, RevokedAt: 1_800_000_000_000_001, Withheld: []media.TimeRange{{Start: 1, End: 2}},
 		EnrolledSpool: math.MaxUint64, ProvisionalSpools: []media.SpoolID{3},
 	}

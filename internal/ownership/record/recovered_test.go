@@ -21,7 +21,7 @@ func TestReturningDiskUndoesNoRotationOrRevocationOfARecoveredRecord(t *testing.
 	}
 	for _, edit := range []Edit{RotateKey(20, wire.PublicKey{2}), Revoke(20)} {
 		for generation := range uint32(5) {
-			lost := &Record{Revision: 70, Pair: Pair{Epoch: 90_000}, PublicKey: wire.PublicKey{1}, KeyGeneration: generation + 1, EnrolledSpool: 1}
+			lost := &Record{Revision: 70, Configuration: Configuration{Epoch: 90_000}, PublicKey: wire.PublicKey{1}, KeyGeneration: generation + 1, EnrolledSpool: 1}
 			recovered := NewRecovered(1, wire.PublicKey{9}, 0, 0)
 			recovered.Revision = 1<<control.LineageShift + 5
 			_, err := edit(recovered)

@@ -86,7 +86,7 @@ func AdvanceForRollback(entry control.Entry, age time.Duration) (control.Entry, 
 // given age can have used, counted from highestStored. It has the second KeyGeneration, because a merge takes two different
 // first keys for those of two cameras.
 func NewRecovered(camera media.CameraID, publicKey wire.PublicKey, highestStored media.Epoch, age time.Duration) *Record {
-	recovered := &Record{Camera: camera, Pair: Pair{Epoch: highestStored}, PublicKey: publicKey, KeyGeneration: 2}
+	recovered := &Record{Camera: camera, Configuration: Configuration{Epoch: highestStored}, PublicKey: publicKey, KeyGeneration: 2}
 	recovered.IsUnplaced = true
 	recovered.HasReplacedSpool = true // Any number of devices may have used the lost key.
 	recovered.skipEpochs(age)
@@ -98,5 +98,5 @@ func (r *Record) skipEpochs(age time.Duration) {
 	r.HasUnknownFootage = true
 	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
 	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
-	r.skipToEpoch(r.Epoch + 1 + media.Epoch(min(skipped, int64(media.MaxEpoch-min(r.Epoch, media.MaxEpoch))/2)))
+	r.skipToEpoch(r.GetEndEpoch() + media.Epoch(min(skipped, int64(media.MaxEpoch-min(r.Epoch, media.MaxEpoch))/2)))
 }

@@ -37,7 +37,7 @@ func TestFootageListHasEverySubclusterThatServedTheCamera(t *testing.T) {
 }
 
 func TestRecordWithoutSubclustersHasFootageInSubclusterZero(t *testing.T) {
-	value := NewSwapOp(&Record{Pair: Pair{Epoch: 3}}).Value
+	value := NewSwapOp(&Record{Configuration: Configuration{Epoch: 3}}).Value
 	require.NotContains(t, string(value), "subcluster")
 	assert.Equal(t, subclusterList{0}, decodeValue(t, value).ListFootageSubclusters())
 }
@@ -48,14 +48,14 @@ func TestFootageIsUnknownFromARestoreUntilItIsCompleted(t *testing.T) {
 		require.NoError(t, err)
 		restored := decodeValue(t, entry.Value)
 		require.True(t, restored.HasUnknownFootage)
-		pair := restored.Pair
+		pair := restored.Configuration
 		for _, expectedChange := range []bool{true, false} {
 			isChanged, err := CompleteFootageSubclusters(subclusterList{1})(restored)
 			require.NoError(t, err)
 			assert.Equal(t, expectedChange, isChanged)
 		}
 		assert.Equal(t, Subclusters{Subcluster: 2, FormerSubclusters: subclusterList{1}}, restored.Subclusters)
-		assert.Equal(t, pair, restored.Pair)
+		assert.Equal(t, pair, restored.Configuration)
 	}
 	assert.True(t, NewRecovered(1, wire.PublicKey{}, 1, 0).HasUnknownFootage)
 }

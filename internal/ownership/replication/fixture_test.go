@@ -147,7 +147,7 @@ func (p *testProcess) commitAppended(err error) {
 }
 
 func newRecord(camera media.CameraID, epoch media.Epoch, owner, replica *testProcess) *record.Record {
-	return &record.Record{Camera: camera, Pair: record.Pair{Epoch: epoch, Owner: owner.config.Self, Replica: replica.config.Self}}
+	return &record.Record{Camera: camera, Configuration: record.Configuration{Epoch: epoch, Owner: owner.config.Self, Replica: replica.config.Self}}
 }
 
 func (c *testCluster) applyPair(epoch media.Epoch, owner, replica *testProcess) {

@@ -37,11 +37,11 @@ func TestRunIsRaisedAboveAGrantThatHasSentNoFrameYet(t *testing.T) {
 func TestIncarnationIsKeptOnlyAfterTheSealedPrecedingEpoch(t *testing.T) {
 	for name, test := range map[string]struct {
 		epoch    media.Epoch
-		unsealed []record.Pair
+		unsealed []record.Configuration
 		expected media.Incarnation
 	}{
 		"sealed":   {2, nil, firstIncarnation},
-		"unsealed": {2, []record.Pair{{Epoch: 1}}, media.NewIncarnation(2, 0)},
+		"unsealed": {2, []record.Configuration{{Epoch: 1}}, media.NewIncarnation(2, 0)},
 		"skipped":  {3, nil, media.NewIncarnation(3, 0)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -78,7 +78,7 @@ func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand 
 // applied in the order of their revisions; some may be skipped.
 func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
 	previous := r.streams.Get(committed.Camera)
-	if previous != nil && previous.record.Pair == committed.Pair {
+	if previous != nil && previous.record.Configuration == committed.Configuration {
 		previous.record = committed
 		return
 	}

@@ -120,17 +120,17 @@ func (v *viewer) checkItem(item *fanout.Item) {
 
 // checkRecordChange verifies a compare-and-swap, and notes the epochs that it declares stopped.
 func (s *Simulation) checkRecordChange(previous, next *record.Record) {
-	if next.Pair != previous.Pair {
+	if next.Configuration != previous.Configuration {
 		s.summary.EpochChanges++
 		if next.Epoch <= previous.Epoch {
-			s.reportViolation("epoch_conflict", "camera %d: pair %v follows %v", next.Camera, next.Pair, previous.Pair)
+			s.reportViolation("epoch_conflict", "camera %d: pair %v follows %v", next.Camera, next.Configuration, previous.Configuration)
 		}
 		if next.IsUnsealed(previous.Epoch) {
 			s.summary.UnsealedEpochs++
 		}
 	}
 	if next.IsAssigned() && next.Owner.Node == next.Replica.Node {
-		s.reportViolation("under_replicated", "camera %d: pair %v is on one node", next.Camera, next.Pair)
+		s.reportViolation("under_replicated", "camera %d: pair %v is on one node", next.Camera, next.Configuration)
 	}
 	s.checkSubclusters(previous, next)
 	if int(next.Camera) > len(s.cameras) {
@@ -138,9 +138,9 @@ func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 	}
 	c := s.getCamera(next.Camera)
 	// Only an owner that is a member of the preceding epoch can end it after the commit. A revocation has no owner.
-	isMove := next.IsAssigned() && next.Previous.HasMember(next.Owner) && next.Previous.Epoch+1 == next.Epoch
+	isMove := next.IsAssigned() && len(next.Previous) == 1 && next.Previous[0].HasMember(next.Owner) && next.Previous[0].Epoch+1 == next.Epoch
 	for epoch := range next.Epoch {
-		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && (!isMove || epoch != next.Previous.Epoch) {
+		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && (!isMove || epoch != next.Previous[0].Epoch) {
 			c.endedAt[epoch] = s.now
 		}
 	}
@@ -153,7 +153,7 @@ func (s *Simulation) checkSubclusters(previous, next *record.Record) {
 	}
 	for _, member := range [...]mesh.Member{next.Owner, next.Replica} {
 		if next.IsAssigned() && (next.IsUnplaced || s.getNode(member.Node).info.Subcluster != next.Subcluster) {
-			s.reportViolation("split_pair", "camera %d: pair %v is not in subcluster %d", next.Camera, next.Pair, next.Subcluster)
+			s.reportViolation("split_pair", "camera %d: pair %v is not in subcluster %d", next.Camera, next.Configuration, next.Subcluster)
 		}
 	}
 	for _, subcluster := range previous.ListFootageSubclusters() {
@@ -172,12 +172,12 @@ func (c *camera) checkFootageIsListed(n *node) {
 
 // noteAppliedMove ends the epoch before a move as soon as the new owner could announce the next.
 func (s *Simulation) noteAppliedMove(member mesh.Member, applied *record.Record) {
-	if applied == nil || !applied.Previous.IsAssigned() || applied.Owner != member || int(applied.Camera) > len(s.cameras) {
+	if applied == nil || len(applied.Previous) == 0 || applied.Owner != member || int(applied.Camera) > len(s.cameras) {
 		return
 	}
 	c := s.getCamera(applied.Camera)
-	if _, hasEnded := c.endedAt[applied.Previous.Epoch]; !hasEnded {
-		c.endedAt[applied.Previous.Epoch] = s.now
+	if _, hasEnded := c.endedAt[applied.Previous[0].Epoch]; !hasEnded {
+		c.endedAt[applied.Previous[0].Epoch] = s.now
 	}
 }
 

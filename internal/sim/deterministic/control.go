@@ -124,7 +124,7 @@ func (c *controlStore) applyRequest(p *process, request *coordinator.Request) []
 		results[index].Record = c.records[id]
 		if committed := c.records[id]; results[index].IsApplied {
 			c.sim.writeTrace("node %d commits camera %d: %v, unsealed %v, revoked %v",
-				p.self.Node, id, committed.Pair, committed.Unsealed, committed.Revoked)
+				p.self.Node, id, committed.Configuration, committed.Unsealed, committed.Revoked)
 		}
 	}
 	return results

@@ -39,7 +39,7 @@ func (s *Simulation) findUnservedCamera() error {
 	}
 	for _, current := range s.control.records {
 		if !isServing(current.Owner) || !isServing(current.Replica) {
-			return fmt.Errorf("camera %d has pair %v", current.Camera, current.Pair)
+			return fmt.Errorf("camera %d has pair %v", current.Camera, current.Configuration)
 		}
 	}
 	return nil
