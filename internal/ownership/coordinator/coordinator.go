@@ -57,6 +57,7 @@ type Coordinator struct {
 	// observedRevision is a revision that the view's node table is known to include.
 	observedRevision control.Revision
 	hasViewChanged   bool
+	usesStandbys     bool
 
 	pipeline
 	balancer
@@ -74,6 +75,9 @@ func New(now media.Instant, self mesh.Member) *Coordinator {
 		pipeline:  pipeline{outbox: map[outboxKey]*message{}},
 	}
 }
+
+// EnableStandbys lets this process choose configurations of three members.
+func (c *Coordinator) EnableStandbys() { c.usesStandbys = true }
 
 // View returns this process's view of the nodes. The caller must not modify it.
 func (c *Coordinator) View() *placement.View { return c.view }

@@ -27,6 +27,9 @@ type Update struct {
 	Record *record.Record
 	// IsSealed forbids this process to serve Record's epoch.
 	IsSealed bool
+	// IsWaiting is set on the owner of Record's epoch while a configuration in Record.Previous is not known to have ended. The
+	// earlier configurations are sealed, as by any Update, and the owner must not yet serve the new one.
+	IsWaiting bool
 }
 
 // Message is a mesh message for HandleMessage on another node.
@@ -46,5 +49,5 @@ func (c *Coordinator) TakeEffects() Effects {
 
 func (c *Coordinator) emitUpdate(camera *cameraState) {
 	isSealed := camera.record != nil && camera.record.Epoch <= camera.sealedEpoch
-	c.effects.Updates = append(c.effects.Updates, Update{camera.id, camera.record, isSealed})
+	c.effects.Updates = append(c.effects.Updates, Update{Camera: camera.id, Record: camera.record, IsSealed: isSealed})
 }

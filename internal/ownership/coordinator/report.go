@@ -19,6 +19,10 @@ type Report struct {
 	HasCopiedSpool bool
 	// MinEpoch, if above Record's epoch, asks for the same pair under that epoch.
 	MinEpoch media.Epoch
+	// PromisedEpoch, if it is a later epoch of Record's configuration, has been promised by a member that does not own it.
+	PromisedEpoch media.Epoch
+	// IsOwnerMissed says that the camera's agent asks this member for a session, while the owner is late.
+	IsOwnerMissed bool
 	// IsUnserved says that the camera's agent sends to this node, while a member has failed or has no space.
 	IsUnserved bool
 	// HasWaitingViewer says that a viewer waits for the camera, whose owner has failed. Such a report has no Status.
