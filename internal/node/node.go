@@ -168,6 +168,7 @@ func (n *node) getHealth() mesh.Health {
 		Stopping:        n.isStopping.Load(),
 		LacksQuorum:     !n.cluster.HasQuorum(),
 		Degraded:        n.mesh.IsDegraded(),
+		Stalling:        n.mesh.IsStalling(),
 	}
 }
 

@@ -29,6 +29,9 @@ type Heartbeat struct {
 	NeedsLink bool          `cbor:"9,keyasint,omitempty"`
 	PollDelay time.Duration `cbor:"10,keyasint,omitempty"`
 	LatePeers []NodeID      `cbor:"11,keyasint,omitempty"`
+	// StallTime is the sender's stallMeter.recent. It and Load are zero outside the sender's subcluster.
+	StallTime time.Duration `cbor:"12,keyasint,omitempty"`
+	Load      Load          `cbor:"13,keyasint,omitzero"`
 }
 
 // NewHeartbeat returns a heartbeat with no echo. offset is Unix time minus the sender's monotonic time.
@@ -59,8 +62,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 			previousCount := loopTickCount
 			if loopTickCount = m.config.Loop.CountTicks(); loopTickCount != previousCount {
 				now := media.Now()
-				m.stallTime.Store(int64(addTickToStallTime(m.GetStallTime(), now.Sub(tickedAt), m.IsDegraded())))
-				m.metrics.stallSeconds.Set(m.GetStallTime().Seconds())
+				m.updateStalls(now.Sub(tickedAt))
 				tickedAt = now
 				m.runTick()
 			}
@@ -133,6 +135,9 @@ func (m *Mesh) sendHeartbeat(p *peer) {
 	next := m.heartbeat
 	if p.session.Load() == nil || !p.fillEcho(&next) {
 		return
+	}
+	if p.role.isLocal {
+		next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), *m.load.Load()
 	}
 	next.NeedsLink, next.SentAt = m.needsLink(p), media.Now()
 	message, _ := cbor.Marshal(next) // Every field is encodable.

@@ -52,9 +52,10 @@ type Mesh struct {
 	handlers                    [kindCount]atomic.Pointer[Handler]
 	topology                    atomic.Pointer[topology]
 	// peers and view are immutable snapshots that the heartbeat goroutine replaces. peers has every other node.
-	peers      atomic.Pointer[map[NodeID]*peer]
-	view       atomic.Pointer[view]
-	isDegraded atomic.Bool
+	peers                  atomic.Pointer[map[NodeID]*peer]
+	view                   atomic.Pointer[view]
+	isDegraded, isStalling atomic.Bool
+	load                   atomic.Pointer[Load]
 	// stallTime is a time.Duration.
 	stallTime atomic.Int64
 	// isViewStale is set when an input of view has changed that is not the state of a link.
@@ -68,6 +69,7 @@ type Mesh struct {
 	// heartbeat holds the fields that the latest tick has sent to all peers.
 	heartbeat     Heartbeat
 	degradedNodes []NodeID
+	stalls        stallMeter
 	reportSender  reportSender
 
 	mutex     sync.Mutex // A leaf lock.
@@ -84,6 +86,7 @@ func New(config Config) *Mesh {
 	m.budget.limitBytes = config.QueueBytes
 	m.peers.Store(&map[NodeID]*peer{})
 	m.view.Store(&view{})
+	m.load.Store(&Load{})
 	m.topology.Store(&topology{})
 	m.idleTimeoutTicks = int32(config.LinkIdleTimeout / heartbeatInterval)
 	m.clock.update([]wallOffset{readWallOffset()}, 1)

@@ -2,33 +2,83 @@ package mesh
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
+// Each node measures the pauses of its own heartbeat ticks, as when its host lends the CPU to other tenants. It knows of a
+// stall sooner than its peers, and also of those that are too short for a suspicion. See journal/stalling-hosts.md.
 const (
-	// A pause of the heartbeats is a stall from minStall on, at which the peers find this node late. It counts for at most
-	// maxStall, so that one long pause is no lasting trouble.
-	minStall = (lateAfterTicks + 1) * heartbeatInterval
-	maxStall = 500 * time.Millisecond
-	// A slow port or disk stalls no tick, so 1/degradedDivisor of the time in which this node is degraded counts too.
+	// minStall is the shortest delay of a tick that counts.
+	minStall = heartbeatInterval
+	// A stall counts for at most maxStall, or twice that in stallMeter.total, so that one long pause is no lasting trouble.
+	maxStall = 250 * time.Millisecond
+	// A node is stalling from stallingThreshold, if it has stallingFactor times the stalls of the steady nodes. Uniform overload
+	// therefore marks none. Both values are divided by stallingHysteresis for a node that is stalling already.
+	stallingThreshold  = maxStall + minStall
+	stallingFactor     = 4
+	stallingHysteresis = 2
+	// At least two nodes, and 1/steadyDivisor of the subcluster, must be steady.
+	steadyDivisor = 4
+	// recentStallMemory and stallMemory are the time constants with which stalls are forgotten.
+	recentStallMemory = 15 * time.Second
+	stallMemory       = 2 * time.Minute
+	// A slow port or disk stalls no tick, so 1/degradedDivisor of the time in which this node is degraded counts in stallMeter.total.
 	degradedDivisor = 10
-	// stallMemory is the time constant with which stalls are forgotten.
-	stallMemory = 2 * time.Minute
 )
 
-// addTickToStallTime returns stallTime after a tick that has followed the previous one by interval.
-func addTickToStallTime(stallTime, interval time.Duration, isDegraded bool) time.Duration {
-	stallTime = time.Duration(float64(stallTime) * math.Exp(-float64(interval)/float64(stallMemory)))
-	switch {
-	case interval >= minStall:
-		return stallTime + min(interval-heartbeatInterval, maxStall)
-	case isDegraded:
-		return stallTime + interval/degradedDivisor
-	default:
-		return stallTime
+// stallMeter holds two decaying sums of this process's stalls: recent decides where video goes, and total which nodes vote.
+type stallMeter struct{ recent, total time.Duration }
+
+// observeTick takes a tick that has followed the previous one by interval.
+func (s *stallMeter) observeTick(interval time.Duration, isDegraded bool) {
+	decay := func(sum, memory time.Duration) time.Duration {
+		return time.Duration(float64(sum) * math.Exp(-float64(interval)/float64(memory)))
+	}
+	s.recent, s.total = decay(s.recent, recentStallMemory), decay(s.total, stallMemory)
+	if delay := interval - heartbeatInterval; delay >= minStall {
+		s.recent, s.total = s.recent+min(delay, maxStall), s.total+min(delay, 2*maxStall)
+	} else if isDegraded {
+		s.total += interval / degradedDivisor
 	}
 }
 
-// GetStallTime returns how long this process has stalled in about the last two minutes, as when its host lends the CPU to
-// other tenants.
+// detectStalling reports whether a node with the recent stall time own should give up its video. others holds the times of those
+// other nodes of its subcluster that could take it, and nodeCount is the size of that subcluster.
+func detectStalling(wasStalling bool, own time.Duration, others []time.Duration, nodeCount int) bool {
+	threshold, factor := stallingThreshold, time.Duration(stallingFactor)
+	if wasStalling {
+		threshold, factor = threshold/stallingHysteresis, factor/stallingHysteresis
+	}
+	steady := slices.DeleteFunc(others, func(other time.Duration) bool { return factor*other > own })
+	return own >= threshold && len(steady) >= 2 && steadyDivisor*len(steady) >= nodeCount
+}
+
+// updateStalls takes a tick that has followed the previous one by interval.
+func (m *Mesh) updateStalls(interval time.Duration) {
+	m.stalls.observeTick(interval, m.IsDegraded())
+	m.stallTime.Store(int64(m.stalls.total))
+	m.metrics.stallSeconds.Set(m.stalls.total.Seconds())
+	var others []time.Duration
+	nodeCount := 1
+	for _, p := range m.sortedPeers {
+		if !p.role.isLocal || m.stalls.recent < stallingThreshold/stallingHysteresis {
+			continue
+		}
+		p.mutex.Lock()
+		if nodeCount++; p.published.Reachable {
+			others = append(others, p.detector.latest.StallTime)
+		}
+		p.mutex.Unlock()
+	}
+	isStalling := detectStalling(m.IsStalling(), m.stalls.recent, others, nodeCount)
+	if m.isStalling.Swap(isStalling) != isStalling {
+		m.config.Logger.Warn("this node has started or ceased to stall more than others", "stalling", isStalling, "stall_time", m.stalls.recent)
+	}
+}
+
+// IsStalling returns this node's Health.Stalling.
+func (m *Mesh) IsStalling() bool { return m.isStalling.Load() }
+
+// GetStallTime returns how long this process has stalled in about the last two minutes.
 func (m *Mesh) GetStallTime() time.Duration { return time.Duration(m.stallTime.Load()) }

@@ -8,16 +8,44 @@ import (
 )
 
 func TestOnlyRepeatedStallsAddUpAndAreForgotten(t *testing.T) {
-	var stallTime time.Duration
-	addTicks := func(count int, interval time.Duration, isDegraded bool) time.Duration {
+	var meter stallMeter
+	addTicks := func(count int, interval time.Duration, isDegraded bool) stallMeter {
 		for range count {
-			stallTime = addTickToStallTime(stallTime, interval, isDegraded)
+			meter.observeTick(interval, isDegraded)
 		}
-		return stallTime
+		return meter
 	}
-	assert.Zero(t, addTicks(1000, 2*heartbeatInterval, false))
-	assert.Equal(t, maxStall, addTicks(1, time.Minute, false))
-	assert.InDelta(t, 3, addTicks(10, 300*time.Millisecond, false).Seconds(), 0.1)
-	assert.Less(t, addTicks(int(5*time.Minute/heartbeatInterval), heartbeatInterval, false), 300*time.Millisecond)
-	assert.Greater(t, addTicks(int(30*time.Second/heartbeatInterval), heartbeatInterval, true), 2*time.Second)
+	assert.Zero(t, addTicks(1000, heartbeatInterval+minStall-time.Millisecond, false))
+	assert.Less(t, addTicks(1, time.Minute, false).recent, stallingThreshold)
+	assert.InDelta(t, 3, addTicks(10, 300*time.Millisecond, false).total.Seconds(), 0.1)
+	assert.Less(t, addTicks(int(time.Minute/heartbeatInterval), heartbeatInterval, false).recent, stallingThreshold/stallingHysteresis)
+	assert.Less(t, addTicks(int(4*time.Minute/heartbeatInterval), heartbeatInterval, false).total, 300*time.Millisecond)
+	assert.Greater(t, addTicks(int(30*time.Second/heartbeatInterval), heartbeatInterval, true).total, 2*time.Second)
+	assert.Less(t, meter.recent, time.Millisecond)
+}
+
+func TestNodeIsStallingOnlyBesideEnoughSteadyNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		wasStalling bool
+		ownMs       int
+		otherMs     []int
+		expected    bool
+	}{
+		"one of three":          {false, 400, []int{0, 60}, true},
+		"one stall":             {false, 250, []int{0, 0}, false},
+		"two of three":          {false, 400, []int{0, 400}, false},
+		"six of nine":           {false, 400, []int{0, 0, 0, 900, 900, 900, 900, 900}, true},
+		"seven of nine":         {false, 400, []int{0, 0, 900, 900, 900, 900, 900, 900}, false},
+		"all, heard one late":   {false, 500, []int{250, 250}, false},
+		"recovering":            {true, 200, []int{0, 0}, true},
+		"recovered":             {true, 100, []int{0, 0}, false},
+		"others have caught up": {true, 900, []int{500, 500}, false},
+	} {
+		var others []time.Duration
+		for _, ms := range test.otherMs {
+			others = append(others, time.Duration(ms)*time.Millisecond)
+		}
+		own := time.Duration(test.ownMs) * time.Millisecond
+		assert.Equal(t, test.expected, detectStalling(test.wasStalling, own, others, len(others)+1), name)
+	}
 }

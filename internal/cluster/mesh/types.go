@@ -37,6 +37,8 @@ type Health struct {
 	LacksQuorum bool `cbor:",omitempty"`
 	// Degraded is set while the node is much slower than the rest. Each node of its subcluster computes it from the others' reports.
 	Degraded bool `cbor:",omitempty"`
+	// Stalling is set while the node's process pauses far more than enough others of its subcluster. It stays in service.
+	Stalling bool `cbor:",omitempty"`
 }
 
 // IsWritable reports whether the node's store accepts frames.
