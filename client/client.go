@@ -41,6 +41,8 @@ type Config struct {
 	// OnWarning, if set, is called when a call returns an answer with NoQuorumHeader or SingleCopyHeader
 	// because no node gave a better one. Calls may be concurrent.
 	OnWarning func(message string)
+	// VideoCodecs lists the codecs that the caller decodes besides CodecH264. Viewers and replays get no picture in another.
+	VideoCodecs []VideoCodec
 }
 
 // Client calls the HTTP API of one cluster.

@@ -20,6 +20,8 @@ type (
 	Frame = media.Frame
 	// Track says what a frame's payload is.
 	Track = media.Track
+	// VideoCodec is the encoding of a video frame, which its method VideoCodec returns.
+	VideoCodec = media.VideoCodec
 	// Flags are a frame's boolean properties.
 	Flags = media.Flags
 	// Timestamp is a UTC time in microseconds since the Unix epoch.
@@ -34,7 +36,7 @@ type (
 
 // Values of Frame.Track.
 const (
-	// TrackVideo is an H.264 access unit as NAL units with 4-byte big-endian lengths.
+	// TrackVideo is an access unit of Frame.VideoCodec as NAL units with 4-byte big-endian lengths.
 	TrackVideo = media.TrackVideo
 	// TrackPosition is a position, which ParsePosition decodes.
 	TrackPosition = media.TrackPosition
@@ -57,6 +59,12 @@ const (
 	FlagContinuous = media.FlagContinuous
 	// FlagDamaged marks a replayed picture with a missing reference. It must not be shown.
 	FlagDamaged = media.FlagDamaged
+)
+
+// Values of VideoCodec.
+const (
+	CodecH264 = media.CodecH264
+	CodecH265 = media.CodecH265
 )
 
 // Values of AudioPacket.Codec.

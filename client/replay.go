@@ -19,7 +19,7 @@ const maxReplayResumes = 3
 // ReplayGap is a range of a recording that one track lacks.
 type ReplayGap struct {
 	TimeRange
-	// Reason is a TimelineRange.State other than "saved".
+	// Reason is a TimelineRange.State other than "saved", or ReasonUnsupportedCodec.
 	Reason string `json:"reason"`
 	// Track is TrackVideo, which also stands for the positions, or one of the requested extra tracks.
 	Track Track `json:"track"`
@@ -59,6 +59,7 @@ func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRa
 // Low-rate video comes only for the gaps with the reason "low_rate".
 func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange, extraTracks ...media.Track) iter.Seq2[ReplayItem, error] {
 	request := newQuery(formatCameraPath(camera, "/replay"), encodeFootageQuery(period, extraTracks))
+	request.accept = c.formatReplayType()
 	return func(yield func(ReplayItem, error) bool) {
 		var progress replayProgress
 		for resumeCount := 0; ; resumeCount++ {

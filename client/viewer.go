@@ -78,6 +78,7 @@ func (v *Viewer) Close() {
 func (v *Viewer) sendSubscribe(s *Subscription) {
 	if v.connection != nil {
 		s.offline.Store(false)
+		s.hasUnsupportedCodec.Store(false)
 		s.sourceDelay = 0
 		v.connection.sendRequest(s.newRequest(protocol.RequestSubscribe))
 	}

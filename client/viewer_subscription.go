@@ -57,6 +57,8 @@ type Subscription struct {
 	// liveUntil is a time.Duration since clockOrigin.
 	liveUntil atomic.Int64
 	offline   atomic.Bool
+	// hasUnsupportedCodec is the result of HasUnsupportedCodec.
+	hasUnsupportedCodec atomic.Bool
 
 	// The viewer's mutex guards these fields.
 	lastSequences    media.SeriesSequences
@@ -86,6 +88,10 @@ func (s *Subscription) Err() error {
 	return s.err
 }
 
+// HasUnsupportedCodec reports whether the node withholds the main video because Config.VideoCodecs lacks its codec. The
+// low rate still arrives if ViewerConfig.Tracks lists it and its codec is accepted.
+func (s *Subscription) HasUnsupportedCodec() bool { return s.hasUnsupportedCodec.Load() }
+
 // SetDecoderLimited says whether the caller is too slow for this feed's main video. The node then sends the
 // low rate, if the camera has one and ViewerConfig.Tracks lists it.
 func (s *Subscription) SetDecoderLimited(isLimited bool) {
@@ -113,6 +119,7 @@ func (s *Subscription) newRequest(requestType protocol.RequestType) protocol.Req
 		After:          s.lastSequences[media.SeriesMain],
 		Epoch:          s.viewer.epochs[s.camera],
 		Tracks:         tracks,
+		Codecs:         s.viewer.client.listVideoCodecs(),
 		DecoderLimited: s.isDecoderLimited,
 		OnLowRate:      s.playout.Newest().Track == TrackLowVideo,
 	}

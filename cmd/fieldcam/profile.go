@@ -116,7 +116,7 @@ func (p profile) newClient() (*client.Client, error) {
 }
 
 func (p profile) buildClientConfig() (client.Config, error) {
-	config := client.Config{Addresses: p.Addresses, Token: p.Token}
+	config := client.Config{Addresses: p.Addresses, Token: p.Token, VideoCodecs: []client.VideoCodec{client.CodecH265}}
 	if p.CertificateAuthority != "" {
 		authorities, err := x509.SystemCertPool()
 		if err != nil {

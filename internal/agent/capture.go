@@ -32,6 +32,7 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 	c.captureSample(now, core.Sample{
 		Track:              frame.Track,
 		Keyframe:           frame.Keyframe,
+		Codec:              frame.Codec,
 		Damaged:            frame.Damaged,
 		Captured:           frame.Captured,
 		Uncertainty:        c.config.SourceDelay.Duration() + frame.Uncertainty,

@@ -50,7 +50,7 @@ func describeGap(gap recording.Gap) client.ReplayGap {
 }
 
 func (s *Server) replayFootage(c *call) error {
-	period, series := c.query.readPeriod(), c.query.readSeries()
+	period, series, codecs := c.query.readPeriod(), c.query.readSeries(), c.readVideoCodecs()
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (s *Server) replayFootage(c *call) error {
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame, hasFetched := false, false
 	var markers [media.SeriesCount]continuity.Marker
-	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period, series...) {
+	for item, err := range withholdVideo(s.Recording.Replay(c.ctx, camera.ID, period, series...), codecs, period) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}

@@ -59,6 +59,8 @@ type cache struct {
 	// newestPicture is the earliest capture of the last video frame appended. Until there is one, the frames
 	// up to skippedUntil count as captured when they were left out.
 	newestPicture media.Instant
+	// codec is that of the last video frame appended.
+	codec media.VideoCodec
 }
 
 // byteRate returns the bytes per second of the cached frames. An entry's own size stands for its headers.
@@ -92,7 +94,7 @@ func (c *cache) appendEntry(added entry) {
 	c.byteCount += added.size()
 	c.lastSequence = added.Sequence
 	if added.Track.IsVideo() {
-		c.newestPicture = added.earliestCapture
+		c.newestPicture, c.codec = added.earliestCapture, added.VideoCodec()
 	}
 	if added.IsKeyframe() {
 		c.lastKeyframe = added.Sequence

@@ -50,7 +50,7 @@ func (c *cursor) acceptsSeries(series media.Series) bool {
 
 func (c *cursor) demand() media.Demand {
 	switch {
-	case !c.acceptsSeries(media.SeriesLow):
+	case !c.canUseLowRate():
 		return media.DemandWatched | media.DemandMainOnly
 	case c.video.preferred == media.SeriesLow:
 		return media.DemandWatched | media.DemandEitherRate | media.DemandLow
@@ -98,7 +98,7 @@ func (c *cursor) selectEntry(now media.Instant) *entry {
 		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current {
 			continue
 		}
-		if next := c.selectEntryOf(now, series); next != nil {
+		if next := c.selectEntryOf(now, series); next != nil && c.options.Codecs.Contains(next.VideoCodec()) {
 			return next
 		}
 	}

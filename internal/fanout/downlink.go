@@ -31,11 +31,11 @@ func (c *cursor) measureRates(now media.Instant) feedRates {
 	rates := feedRates{main: caches[media.SeriesMain].byteRate(), low: caches[media.SeriesLow].byteRate()}
 	lacksLow := c.video.isDownlinkLimited && c.video.current == media.SeriesMain && now.Sub(c.video.limitedAt) > lowStartTimeout
 	switch {
-	case lacksLow || !c.acceptsSeries(media.SeriesLow):
+	case lacksLow || !c.canUseLowRate():
 		rates.low = rates.main
 	case rates.low == 0:
 		rates.low = assumedLowRatio * rates.main
-	case c.options.IsDecoderLimited:
+	case c.options.IsDecoderLimited || !c.canDecode(media.SeriesMain):
 		rates.main = rates.low
 	}
 	for _, series := range media.SeriesByPriority {

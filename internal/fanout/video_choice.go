@@ -7,6 +7,8 @@ import "example.com/fieldcam/internal/media"
 type videoChoice struct {
 	// current is the series that is sent, and preferred the one that is sent while both are on time.
 	current, preferred media.Series
+	// demand is the cursor's demand when its stream was last told of it.
+	demand media.Demand
 	// isDownlinkLimited is set, at limitedAt, when the connection has no room for this feed's main video.
 	isDownlinkLimited bool
 	limitedAt         media.Instant
@@ -27,15 +29,16 @@ func isVideoSeries(series media.Series) bool {
 func (c *cursor) updatePreference(now media.Instant) {
 	preferred, lastKeyframe := c.video.preferred, c.stream.caches[media.SeriesMain].lastKeyframe
 	switch {
-	case !c.acceptsSeries(media.SeriesLow):
+	case !c.canUseLowRate():
 		preferred, c.video.current = media.SeriesMain, media.SeriesMain
-	case c.video.isDownlinkLimited || c.options.IsDecoderLimited:
+	case c.video.isDownlinkLimited || c.options.IsDecoderLimited || !c.canDecode(media.SeriesMain):
 		preferred, c.video.limitedKeyframe = media.SeriesLow, lastKeyframe
 	case lastKeyframe > c.video.limitedKeyframe:
 		preferred = media.SeriesMain
 	}
-	if preferred != c.video.preferred {
+	if preferred != c.video.preferred || c.video.demand != c.demand() {
 		c.video.preferred = preferred
+		c.video.demand = c.demand()
 		c.stream.updateDemand(now)
 	}
 }
@@ -44,12 +47,14 @@ func (c *cursor) updatePreference(now media.Instant) {
 func (c *cursor) chooseVideo(now media.Instant) {
 	c.updatePreference(now)
 	s := c.stream
-	if !c.acceptsSeries(media.SeriesLow) || s.isLoading() {
+	if !c.canUseLowRate() || s.isLoading() {
 		return
 	}
 	main, low := &s.caches[media.SeriesMain], &s.caches[media.SeriesLow]
 	chosen := media.ChooseVideoSeries(c.video.current, c.video.preferred, low.newestPicture.Sub(main.newestPicture), now.Sub(main.newestPicture))
 	switch {
+	case !c.canDecode(media.SeriesMain):
+		chosen = media.SeriesLow
 	case low.upstreamPosition() == 0:
 		chosen = media.SeriesMain
 	case main.upstreamPosition() == 0:

@@ -1,5 +1,6 @@
 import { readClock } from "../lib/clock.js";
 import { learnAddresses } from "../lib/request.js";
+import { DECODABLE_CODECS } from "../player/codecs.js";
 import { LiveSocket } from "./live-socket.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
 
@@ -11,7 +12,7 @@ const SERIES_SHIFT = 62n;
 const SERIES_COUNT = 4;
 const DEFAULT_SOURCE_DELAY_MS = 300;
 
-/** @typedef {{hasAudio: boolean, isDecoderLimited: boolean}} Options */
+/** @typedef {{hasAudio: boolean, isDecoderLimited: boolean, codecs: string[]}} Options */
 
 /**
  * @typedef {object} Subscription One feed. It lasts across reconnections.
@@ -24,6 +25,7 @@ const DEFAULT_SOURCE_DELAY_MS = 300;
  * @property {number} gapCount Of the main video, and of the low rate while it is shown.
  * @property {number} sourceDelayMs
  * @property {boolean} isOffline
+ * @property {boolean} [hasUnsupportedCodec] The node withholds the main video, because options.codecs lacks its codec.
  * @property {string} endReason Why the node refused or ended the subscription, or empty.
  */
 
@@ -60,7 +62,7 @@ export class LiveViewer {
       id,
       cameraId,
       onFrame,
-      options: { hasAudio: false, isDecoderLimited: false },
+      options: { hasAudio: false, isDecoderLimited: false, codecs: DECODABLE_CODECS },
       series: Array.from({ length: SERIES_COUNT }, () => ({ lastSequence: 0n, isDecodable: false })),
       isOnLowRate: false,
       gapCount: 0,
@@ -85,14 +87,14 @@ export class LiveViewer {
   setOptions(subscription, changes) {
     const previous = subscription.options;
     const options = { ...previous, ...changes };
-    if (options.hasAudio === previous.hasAudio && options.isDecoderLimited === previous.isDecoderLimited) return;
+    if (JSON.stringify(options) === JSON.stringify(previous)) return;
     subscription.options = options;
     this.#sendFeedRequest("update", subscription);
   }
 
   /** @param {Subscription} subscription */
   #sendSubscribe(subscription) {
-    subscription.isOffline = false;
+    subscription.isOffline = subscription.hasUnsupportedCodec = false;
     subscription.sourceDelayMs = DEFAULT_SOURCE_DELAY_MS;
     this.#sendFeedRequest("subscribe", subscription);
   }
@@ -110,6 +112,7 @@ export class LiveViewer {
       after: main.after,
       epoch: this.#epochs.get(cameraId),
       tracks: { low_video: low, audio: options.hasAudio ? audio : undefined },
+      codecs: options.codecs,
       decoder_limited: options.isDecoderLimited,
       on_low_rate: isOnLowRate,
     });
@@ -138,7 +141,7 @@ export class LiveViewer {
     if (series.isDecodable) subscription.onFrame(frame);
   }
 
-  /** @param {{type: string, subscription: number, offline?: boolean, delay_ms?: number, message: string, addresses?: string[]}} notice */
+  /** @param {{type: string, subscription: number, offline?: boolean, unsupported_codec?: string, delay_ms?: number, message: string, addresses?: string[]}} notice */
   #handleNotice(notice) {
     const subscription = this.#subscriptions.get(notice.subscription);
     if (notice.type === "addresses") {
@@ -149,6 +152,7 @@ export class LiveViewer {
       this.#socket.searchQuorum();
     } else if (notice.type === "state" && subscription) {
       subscription.isOffline = notice.offline ?? false;
+      subscription.hasUnsupportedCodec = notice.unsupported_codec !== undefined;
     } else if (notice.type === "source_delay" && subscription) {
       subscription.sourceDelayMs = notice.delay_ms ?? 0;
     } else if (notice.type === "ended" && subscription) {

@@ -1,5 +1,6 @@
 import { getAddresses, selectNode, sendRequest } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
+import { DECODABLE_CODECS } from "../player/codecs.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
@@ -29,7 +30,7 @@ export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toStri
  * @param {AbortSignal} [signal]
  */
 export function requestReplay(cameraId, query, signal) {
-  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}`;
+  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs="${DECODABLE_CODECS}"`;
   return sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal, { accept });
 }
 

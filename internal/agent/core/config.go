@@ -52,6 +52,8 @@ type Config struct {
 type Sample struct {
 	Track    media.Track
 	Keyframe bool
+	// Codec is that of a video sample.
+	Codec media.VideoCodec
 	// Damaged sets media.FlagDamaged.
 	Damaged bool
 	// Captured is the decoding timestamp on the driver's clock. It is not later than the call that

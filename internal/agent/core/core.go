@@ -110,9 +110,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if sample.Track >= media.TrackCount {
 		return FrameID{}, fmt.Errorf("capture frame: %s does not exist", sample.Track)
 	}
-	frame := media.Frame{Track: sample.Track, PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
+	frame := media.Frame{Track: sample.Track, Flags: sample.Codec.Flags(), PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
 	if sample.Keyframe {
-		frame.Flags = media.FlagKeyframe
+		frame.Flags |= media.FlagKeyframe
 	}
 	if sample.Damaged {
 		frame.Flags |= media.FlagDamaged

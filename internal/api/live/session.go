@@ -34,6 +34,8 @@ const (
 type feed struct {
 	camera  media.CameraID
 	offline bool
+	// unsupportedCodec is protocol.Notice.UnsupportedCodec.
+	unsupportedCodec string
 }
 
 // session is one connection.
@@ -235,7 +237,7 @@ func (s *session) handleRequest(request receivedRequest) error {
 }
 
 func parseOptions(request *protocol.Request) fanout.Options {
-	return fanout.Options{FurtherSeries: request.AcceptedSeries(), IsDecoderLimited: request.DecoderLimited}
+	return fanout.Options{FurtherSeries: request.AcceptedSeries(), IsDecoderLimited: request.DecoderLimited, Codecs: media.ParseVideoCodecSet(request.Codecs)}
 }
 
 func (s *session) openFeed(request receivedRequest) error {
@@ -278,9 +280,9 @@ func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
 // next heartbeat may be.
 func (s *session) writeNotices(now media.Instant) time.Duration {
 	for id, f := range s.feeds {
-		if offline := s.viewer.IsOffline(id); offline != f.offline {
-			f.offline = offline
-			s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeState, Subscription: id, Offline: offline})
+		if offline, codec := s.viewer.IsOffline(id), s.viewer.FindUnsupportedCodec(id); offline != f.offline || codec != f.unsupportedCodec {
+			f.offline, f.unsupportedCodec = offline, codec
+			s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeState, Subscription: id, Offline: offline, UnsupportedCodec: codec})
 		}
 	}
 	s.checkRedirect(now)

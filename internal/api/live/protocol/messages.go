@@ -38,7 +38,7 @@ type RequestType string
 const (
 	RequestSubscribe   RequestType = "subscribe"
 	RequestUnsubscribe RequestType = "unsubscribe"
-	// RequestUpdate replaces a subscription's Tracks and DecoderLimited.
+	// RequestUpdate replaces a subscription's Tracks, Codecs and DecoderLimited.
 	RequestUpdate RequestType = "update"
 	// RequestAck answers the oldest unanswered RecordAckRequest.
 	RequestAck RequestType = "ack"
@@ -56,6 +56,8 @@ type Request struct {
 	Epoch media.Epoch    `json:"epoch,omitempty"`
 	// Tracks has an entry, by name, for each track that the viewer accepts besides video and position.
 	Tracks map[string]TrackRequest `json:"tracks,omitempty"`
+	// Codecs names the video codecs that the viewer decodes. H.264 is always one of them.
+	Codecs []string `json:"codecs,omitempty"`
 	// DecoderLimited asks for the low-rate video whatever the connection's capacity.
 	DecoderLimited bool `json:"decoder_limited,omitempty"`
 	// OnLowRate says that the last picture received was of the low-rate video.
@@ -94,7 +96,7 @@ type NoticeType string
 const (
 	// NoticeAddresses gives the base URLs of the cluster's nodes.
 	NoticeAddresses NoticeType = "addresses"
-	// NoticeState says whether a subscription's camera is offline.
+	// NoticeState says whether a subscription's camera is offline, and whether its main video is in a codec that the viewer did not name.
 	NoticeState NoticeType = "state"
 	// NoticeSourceDelay gives the media.SourceDelay of a subscription's following frames. Until one comes, it is the default.
 	NoticeSourceDelay NoticeType = "source_delay"
@@ -114,4 +116,6 @@ type Notice struct {
 	Message      string     `json:"message,omitempty"`
 	Addresses    []string   `json:"addresses,omitempty"`
 	DelayMs      int64      `json:"delay_ms,omitempty"`
+	// UnsupportedCodec is the name of a media.VideoCodec.
+	UnsupportedCodec string `json:"unsupported_codec,omitempty"`
 }

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"iter"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+)
+
+// maxWithheldDuration limits one gap of withheld video, so that a long replay keeps sending data.
+const maxWithheldDuration = time.Minute
+
+// readVideoCodecs reads the parameter codecs of the Accept header.
+func (c *call) readVideoCodecs() media.VideoCodecSet {
+	return media.ParseVideoCodecSet(strings.FieldsFunc(c.readAcceptParameter("codecs"), func(r rune) bool { return r == ',' || r == ' ' }))
+}
+
+// withholdVideo replaces the pictures of items whose codec is not in codecs with gaps within period.
+func withholdVideo(items iter.Seq2[recording.Item, error], codecs media.VideoCodecSet, period media.TimeRange) iter.Seq2[recording.Item, error] {
+	return func(yield func(recording.Item, error) bool) {
+		w := videoWithholder{codecs: codecs, period: period, yield: yield}
+		for item, err := range items {
+			if err != nil {
+				yield(item, err)
+				return
+			}
+			if !w.addItem(item) {
+				return
+			}
+		}
+		_ = w.flushGap(media.TrackVideo) && w.flushGap(media.TrackLowVideo)
+	}
+}
+
+// videoWithholder is the state of withholdVideo. Its methods return false once yield has.
+type videoWithholder struct {
+	codecs media.VideoCodecSet
+	period media.TimeRange
+	yield  func(recording.Item, error) bool
+	// withheld has, by track, the capture times of the withheld pictures for which no gap has been yielded.
+	withheld [media.TrackCount]media.TimeRange
+}
+
+func (w *videoWithholder) addItem(item recording.Item) bool {
+	if item.Gap != nil {
+		return w.flushGap(item.GapTrack) && w.yield(item, nil)
+	}
+	track, captureTime := item.Frame.Track, item.Frame.CaptureTime
+	if w.codecs.Contains(item.Frame.VideoCodec()) {
+		return w.flushGap(track) && w.yield(item, nil)
+	}
+	times := &w.withheld[track]
+	if times.End == 0 {
+		times.Start = captureTime
+	}
+	times.Start, times.End = min(times.Start, captureTime), max(times.End, captureTime+1)
+	if end := times.End; end.Sub(times.Start) >= maxWithheldDuration {
+		defer func() { *times = media.TimeRange{Start: end, End: end} }()
+		return w.flushGap(track)
+	}
+	return true
+}
+
+func (w *videoWithholder) flushGap(track media.Track) bool {
+	times := media.TimeRange{Start: max(w.withheld[track].Start, w.period.Start), End: min(w.withheld[track].End, w.period.End)}
+	w.withheld[track] = media.TimeRange{}
+	return times.Start >= times.End ||
+		w.yield(recording.Item{Gap: &recording.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)
+}
