@@ -1,0 +1,140 @@
+// Package whip receives video over WHIP (RFC 9725): an offer in an HTTP request, then WebRTC on one UDP and one TCP port.
+//
+// It imports agent/source, gateway/push, media, preauth and wire. A Server is safe for concurrent use. Each session has a goroutine that
+// runs its source, two for each track and one for its path, and Close waits for them.
+package whip
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"example.com/fieldcam/internal/gateway/push"
+)
+
+const (
+	// Path is the endpoint. The secret is the next segment, or a bearer token.
+	Path        = "/whip"
+	sessionPath = Path + "/sessions/"
+
+	sdpContentType = "application/sdp"
+	maxOfferBytes  = 64 << 10
+)
+
+// Config configures a Server.
+type Config struct {
+	// Listen is the address of the UDP and the TCP port.
+	Listen netip.AddrPort
+	// PublicAddresses are those at which senders reach Listen, if they are not the host's own.
+	PublicAddresses []netip.Addr
+	Accept          push.AcceptFunc
+	Logger          *slog.Logger
+}
+
+// Server is the WHIP endpoint. Mount it at Path and below.
+type Server struct {
+	config    Config
+	transport *transport
+	routes    *http.ServeMux
+	counters  counters
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	mutex sync.Mutex
+	// sessions is indexed by the random ID in each one's URL.
+	sessions map[string]*session
+	running  sync.WaitGroup
+}
+
+type counters struct {
+	lostPackets, requestedPackets, keyframeRequests, refusedPositions atomic.Uint64
+}
+
+// Statistics has the number of sessions, and totals since the start.
+type Statistics struct {
+	SessionCount int
+	// RequestedPackets counts each request for a retransmission, and LostPackets the packets that never arrived.
+	RequestedPackets, LostPackets      uint64
+	KeyframeRequests, RefusedPositions uint64
+}
+
+// New opens the WebRTC ports.
+func New(config Config) (*Server, error) {
+	transport, err := openTransport(config.Listen, config.PublicAddresses)
+	if err != nil {
+		return nil, fmt.Errorf("open the WebRTC port: %w", err)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Server{config: config, transport: transport, routes: http.NewServeMux(), sessions: map[string]*session{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, path := range []string{Path, Path + "/{$}", Path + "/{secret}"} {
+		s.routes.HandleFunc("POST "+path, s.createSession)
+		s.routes.HandleFunc("GET "+path, writeNoContent)
+	}
+	s.routes.HandleFunc("GET "+sessionPath+"{id}", s.requireSession(func(w http.ResponseWriter, r *http.Request, _ *session) { writeNoContent(w, r) }))
+	s.routes.HandleFunc("PATCH "+sessionPath+"{id}", s.requireSession(patchSession))
+	s.routes.HandleFunc("DELETE "+sessionPath+"{id}", s.requireSession(func(_ http.ResponseWriter, _ *http.Request, ending *session) { ending.cancel(io.EOF) }))
+	return s, nil
+}
+
+// Close ends all sessions and closes the ports.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.running.Wait()
+	return s.transport.close()
+}
+
+// GetStatistics returns the current values.
+func (s *Server) GetStatistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := &s.counters
+	return Statistics{len(s.sessions), c.requestedPackets.Load(), c.lostPackets.Load(), c.keyframeRequests.Load(), c.refusedPositions.Load()}
+}
+
+// ServeHTTP allows every origin, since a request carries its own secret and no cookie.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers", "Location")
+	if r.Method != http.MethodOptions {
+		s.routes.ServeHTTP(w, r)
+		return
+	}
+	header.Set("Access-Control-Allow-Methods", "POST, PATCH, DELETE")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+	header.Set("Accept-Post", sdpContentType)
+}
+
+func writeNoContent(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }
+
+func (s *Server) requireSession(handle func(http.ResponseWriter, *http.Request, *session)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s.mutex.Lock()
+		found := s.sessions[r.PathValue("id")]
+		s.mutex.Unlock()
+		if found == nil {
+			http.Error(w, "this gateway has no such session", http.StatusNotFound)
+			return
+		}
+		handle(w, r, found)
+	}
+}
+
+// patchSession discards trickled candidates, as sanitizeOffer does those of an offer, and refuses an ICE restart.
+func patchSession(w http.ResponseWriter, r *http.Request, _ *session) {
+	if strings.Trim(r.Header.Get("If-Match"), `"`) == "*" {
+		http.Error(w, "ICE restarts are not supported; send a new offer", http.StatusUnprocessableEntity)
+		return
+	}
+	writeNoContent(w, r)
+}

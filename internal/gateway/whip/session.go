@@ -1,0 +1,223 @@
+package whip
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/webrtc/v4"
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/agent/source"
+	"example.com/fieldcam/internal/gateway/push"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// packetQueueLength packets wait for the source. Beyond that, pion's buffer fills and then drops packets.
+	packetQueueLength = 256
+	pathPollInterval  = 100 * time.Millisecond
+	// defaultRoundTrip paces requests until a round trip is measured.
+	defaultRoundTrip = 100 * time.Millisecond
+
+	// positionLabel names the data channel on which a sender may give its position.
+	positionLabel       = "position"
+	minPositionInterval = 500 * time.Millisecond
+)
+
+var errConnectionFailed = errors.New("the WebRTC connection failed; check that the sender reaches the gateway's WebRTC port")
+
+// session is one WebRTC connection.
+type session struct {
+	connection *webrtc.PeerConnection
+	camera     push.Session
+	counters   *counters
+	packets    chan source.RTPPacket
+	// ctx ends with the session, and its cause says why.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	positionLimiter *rate.Limiter
+
+	mutex sync.Mutex
+	// readers has the goroutines of the tracks. None is added after ctx has ended.
+	readers       sync.WaitGroup
+	video         *webrtc.TrackRemote
+	keyframes     keyframeRequester
+	roundTrips    windowedMinimum
+	responseCount uint64
+	path          pathState
+}
+
+// pathState is what ICE's keepalives have measured.
+type pathState struct {
+	latestRoundTrip, minRoundTrip time.Duration
+	// isMeasured is false if the sender has answered no recent keepalive.
+	isMeasured bool
+}
+
+func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera push.Session, counters *counters) *session {
+	s := &session{
+		connection: connection, camera: camera, counters: counters, packets: make(chan source.RTPPacket, packetQueueLength),
+		path: pathState{latestRoundTrip: defaultRoundTrip}, positionLimiter: rate.NewLimiter(rate.Every(minPositionInterval), 2),
+	}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	connection.OnTrack(s.startTrack)
+	connection.OnDataChannel(func(channel *webrtc.DataChannel) {
+		if channel.Label() == positionLabel {
+			channel.OnMessage(func(message webrtc.DataChannelMessage) { s.receivePosition(message.Data) })
+		}
+	})
+	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		switch state {
+		case webrtc.PeerConnectionStateDisconnected, webrtc.PeerConnectionStateFailed:
+			s.cancel(errConnectionFailed)
+		case webrtc.PeerConnectionStateClosed:
+			s.cancel(io.EOF)
+		}
+	})
+	return s
+}
+
+// answerOffer returns an answer with all of the gateway's candidates.
+func (s *session) answerOffer(offer string) (string, error) {
+	if err := s.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}); err != nil {
+		return "", fmt.Errorf("apply the offer: %w", err)
+	}
+	gathered := webrtc.GatheringCompletePromise(s.connection)
+	answer, err := s.connection.CreateAnswer(nil)
+	if err == nil {
+		err = s.connection.SetLocalDescription(answer)
+	}
+	if err != nil {
+		return "", fmt.Errorf("answer the offer: %w", err)
+	}
+	select {
+	case <-gathered:
+		return s.connection.LocalDescription().SDP, nil
+	case <-s.ctx.Done():
+		return "", context.Cause(s.ctx)
+	}
+}
+
+// run passes the session's media to its camera until either ends.
+func (s *session) run() {
+	s.mutex.Lock()
+	s.readers.Go(s.watchPath)
+	s.mutex.Unlock()
+	s.cancel(s.camera.Run(s.ctx, source.NewRTPInput(source.RTPInputConfig{
+		Name: "whip", Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
+	})))
+}
+
+// close waits for the session's goroutines.
+func (s *session) close() {
+	s.mutex.Lock()
+	s.cancel(nil)
+	s.mutex.Unlock()
+	_ = s.connection.GracefulClose() // The sender may be gone.
+	s.readers.Wait()
+}
+
+func (s *session) startTrack(remote *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
+	s.measurePath()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	t := &track{session: s, remote: remote, kind: media.TrackAudio, clock: senderClock{clockRate: audioClockRate}}
+	if remote.Kind() == webrtc.RTPCodecTypeVideo {
+		t.kind, t.clock.clockRate, s.video = media.TrackVideo, videoClockRate, remote
+		s.keyframes.keyframeDue = media.Now().Add(minRequestInterval) // The first picture is a keyframe, unless it is lost.
+	}
+	s.readers.Go(func() { t.readPackets(s.ctx) })
+	s.readers.Go(func() { t.readReports(s.ctx, receiver) })
+}
+
+// watchPath measures round trips and requests keyframes.
+func (s *session) watchPath() {
+	ticker := time.NewTicker(pathPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.measurePath()
+			s.requestDueKeyframe()
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *session) measurePath() {
+	// All tracks are bundled, so the transport of data channels is theirs too.
+	pair, isSelected := s.connection.SCTP().Transport().ICETransport().GetSelectedCandidatePairStats()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := media.Now()
+	if isSelected && pair.ResponsesReceived > 0 && pair.ResponsesReceived != s.responseCount {
+		s.responseCount = pair.ResponsesReceived
+		s.path.latestRoundTrip = cmp.Or(time.Duration(pair.CurrentRoundTripTime*float64(time.Second)), time.Microsecond)
+		s.roundTrips.addSample(now, s.path.latestRoundTrip)
+	}
+	s.path.minRoundTrip, s.path.isMeasured = s.roundTrips.getMinimum(now)
+}
+
+func (s *session) getPath() pathState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.path
+}
+
+func (s *session) addPicture(isKeyframe, isDamaged bool) {
+	s.mutex.Lock()
+	s.keyframes.addPicture(media.Now(), isKeyframe, isDamaged)
+	s.mutex.Unlock()
+	if isDamaged {
+		s.requestDueKeyframe()
+	}
+}
+
+func (s *session) requestDueKeyframe() {
+	s.mutex.Lock()
+	video := s.video
+	isDue := video != nil && s.keyframes.takeRequest(media.Now(), s.path.latestRoundTrip)
+	s.mutex.Unlock()
+	if isDue {
+		s.counters.keyframeRequests.Add(1)
+		s.sendFeedback(&rtcp.PictureLossIndication{MediaSSRC: uint32(video.SSRC())})
+	}
+}
+
+// sendFeedback ignores errors: each request is repeated, and a failed connection ends the session by its state.
+func (s *session) sendFeedback(packet rtcp.Packet) { _ = s.connection.WriteRTCP([]rtcp.Packet{packet}) }
+
+func (s *session) receivePosition(message []byte) {
+	if position, err := parsePosition(message); err != nil || !s.positionLimiter.Allow() {
+		s.counters.refusedPositions.Add(1)
+	} else {
+		s.camera.CapturePosition(position)
+	}
+}
+
+// parsePosition decodes a message of the data channel: a media.Position in JSON, whose speed and heading are optional.
+func parsePosition(message []byte) (media.Position, error) {
+	const maxSpeed = 655
+	position := media.Position{Latitude: 360, Longitude: 360}
+	if err := json.Unmarshal(message, &position); err != nil {
+		return position, err
+	}
+	isWithin := func(value, low, high float64) bool { return value >= low && value <= high }
+	if !isWithin(position.Latitude, -90, 90) || !isWithin(position.Longitude, -180, 180) ||
+		!isWithin(position.Speed, 0, maxSpeed) || !isWithin(position.Heading, 0, 360) {
+		return position, fmt.Errorf("position %+v is incomplete or out of range", position)
+	}
+	return position, nil
+}

@@ -1,0 +1,142 @@
+package whip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/interceptor"
+	"github.com/pion/logging"
+	"github.com/pion/webrtc/v4"
+
+	"example.com/fieldcam/internal/preauth"
+)
+
+const (
+	// connectTimeout covers ICE and DTLS on a weak cellular link.
+	connectTimeout = 15 * time.Second
+	// A connection fails after silenceTimeout. Each keepalive measures a round trip.
+	silenceTimeout    = 5 * time.Second
+	keepaliveInterval = 500 * time.Millisecond
+
+	videoClockRate, audioClockRate = 90_000, 48_000
+
+	udpReadBufferBytes  = 8 << 20
+	tcpWriteBufferBytes = 64 << 10
+	tcpQueueLength      = 64
+	maxMessageBytes     = 1 << 10
+)
+
+// transport has the UDP and TCP ports that all sessions share.
+type transport struct {
+	settings webrtc.SettingEngine
+	udp      ice.UDPMux
+	tcp      ice.TCPMux
+}
+
+// openTransport listens on address, which may be unspecified. publicAddresses replace the local ones in candidates.
+func openTransport(address netip.AddrPort, publicAddresses []netip.Addr) (*transport, error) {
+	// pion logs each datagram of a stranger, which would let anyone fill the log.
+	silentLog := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	isListenIP := func(ip net.IP) bool {
+		local, _ := netip.AddrFromSlice(ip)
+		return local.Unmap() == address.Addr() || address.Addr().IsUnspecified() && local.IsGlobalUnicast()
+	}
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return nil, err
+	}
+	udp, err := ice.NewMultiUDPMuxFromPort(listener.Addr().(*net.TCPAddr).Port, ice.UDPMuxFromPortWithLoopback(),
+		ice.UDPMuxFromPortWithIPFilter(isListenIP), ice.UDPMuxFromPortWithReadBufferSize(udpReadBufferBytes),
+		ice.UDPMuxFromPortWithLogger(silentLog.NewLogger("udp")))
+	if err == nil && len(udp.GetListenAddresses()) == 0 {
+		err = fmt.Errorf("listen udp %v: no network interface has such an address", address)
+	}
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	t := &transport{udp: udp, settings: webrtc.SettingEngine{LoggerFactory: silentLog}}
+	t.tcp = ice.NewTCPMuxDefault(ice.TCPMuxParams{
+		Listener: iceListener{preauth.NewListener(listener, preauth.MinBudgetBytes)}, Logger: silentLog.NewLogger("tcp"),
+		ReadBufferSize: tcpQueueLength, WriteBufferSize: tcpWriteBufferBytes,
+		// pion keeps state for each unknown user name this long. That of a session is known before its answer is sent.
+		FirstStunBindTimeout: silenceTimeout, AliveDurationForConnFromStun: time.Millisecond,
+	})
+	s := &t.settings
+	s.SetICEUDPMux(t.udp)
+	s.SetICETCPMux(t.tcp)
+	s.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6})
+	s.SetIPFilter(isListenIP)
+	s.SetIncludeLoopbackCandidate(true)
+	s.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	s.DisableActiveTCP(true)
+	s.SetICETimeouts(silenceTimeout, connectTimeout-silenceTimeout, keepaliveInterval)
+	s.SetDTLSConnectContextMaker(func() (context.Context, func()) { return context.WithTimeout(context.Background(), connectTimeout) })
+	s.SetSRTPReplayProtectionWindow(reorderCapacity)
+	s.SetSCTPMaxMessageSize(maxMessageBytes)
+	s.SetSCTPMaxReceiveBufferSize(64 * maxMessageBytes)
+	if len(publicAddresses) > 0 {
+		rule := webrtc.ICEAddressRewriteRule{AsCandidateType: webrtc.ICECandidateTypeHost, Mode: webrtc.ICEAddressRewriteReplace}
+		for _, public := range publicAddresses {
+			rule.External = append(rule.External, public.String())
+		}
+		if err := s.SetICEAddressRewriteRules(rule); err != nil {
+			return nil, errors.Join(err, t.close())
+		}
+	}
+	return t, nil
+}
+
+func (t *transport) close() error { return errors.Join(t.udp.Close(), t.tcp.Close()) }
+
+// newPeerConnection returns a connection that receives H.264 and Opus, and reports losses and arrival times to the sender,
+// which adapts its bitrate by them. It does not negotiate the orientation extension, so a phone rotates its pictures itself.
+func (t *transport) newPeerConnection() (*webrtc.PeerConnection, error) {
+	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
+	if err := errors.Join(registerCodecs(engine), webrtc.ConfigureRTCPReports(interceptors), webrtc.ConfigureTWCCSender(engine, interceptors)); err != nil {
+		return nil, err
+	}
+	api := webrtc.NewAPI(webrtc.WithSettingEngine(t.settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors))
+	return api.NewPeerConnection(webrtc.Configuration{BundlePolicy: webrtc.BundlePolicyMaxBundle})
+}
+
+// registerCodecs registers H.264 with no format parameters, which pion takes as a match for every profile of an offer.
+func registerCodecs(engine *webrtc.MediaEngine) error {
+	const videoPayloadType = 96
+	video := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264, ClockRate: videoClockRate, RTCPFeedback: []webrtc.RTCPFeedback{
+		{Type: webrtc.TypeRTCPFBNACK}, {Type: webrtc.TypeRTCPFBNACK, Parameter: "pli"},
+	}}
+	repair := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeRTX, ClockRate: videoClockRate, SDPFmtpLine: fmt.Sprint("apt=", videoPayloadType)}
+	audio := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: audioClockRate, Channels: 2, RTCPFeedback: video.RTCPFeedback[:1]}
+	return errors.Join(
+		engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: video, PayloadType: videoPayloadType}, webrtc.RTPCodecTypeVideo),
+		engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: repair, PayloadType: videoPayloadType + 1}, webrtc.RTPCodecTypeVideo),
+		engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: audio, PayloadType: 111}, webrtc.RTPCodecTypeAudio),
+	)
+}
+
+// iceListener keeps each TCP connection under preauth's limits until ICE has authenticated it.
+type iceListener struct{ net.Listener }
+
+func (l iceListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return iceConn{preauth.FindConn(conn)}, nil
+}
+
+type iceConn struct{ *preauth.Conn }
+
+// LocalAddr returns a *net.TCPAddr, as pion requires.
+func (c iceConn) LocalAddr() net.Addr { return c.Conn.Conn.LocalAddr() }
+
+// Write lifts the limits, since pion writes only after a binding request with a session's password.
+func (c iceConn) Write(data []byte) (int, error) {
+	c.LiftLimits()
+	return c.Conn.Write(data)
+}
