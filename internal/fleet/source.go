@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -30,6 +29,8 @@ type Source struct {
 	Position *media.Position `json:"position,omitempty"`
 	// Delay is an administrator's bound of the time from capture to the gateway, or zero if there is none.
 	Delay media.SourceDelay `json:"delay,omitzero"`
+	// Link is set for a SourceCaller camera.
+	Link *CallerLink `json:"link,omitempty"`
 }
 
 // GatewayEntry is one requested gateway camera.
@@ -39,13 +40,18 @@ type GatewayEntry struct {
 	Source      Source
 	// SecretDigest is wire.PushSecret.ComputeDigest. A SourcePull camera has that of a discarded secret.
 	SecretDigest wire.PublicKey
-	// BuildOps, if set, returns further operations for the commit that adds camera. Each attempt calls it.
-	BuildOps func(camera Camera) []control.Op
 }
 
 // AddGatewayCamera registers a camera that gateways serve. A name in use is an apierror.Conflict.
-func (r *Registry) AddGatewayCamera(ctx context.Context, entry GatewayEntry, scope Scope) (camera Camera, err error) {
+func (r *Registry) AddGatewayCamera(ctx context.Context, entry GatewayEntry, scope Scope) (Camera, error) {
+	return r.addGatewayCamera(ctx, scope, func(media.CameraID) GatewayEntry { return entry })
+}
+
+// addGatewayCamera calls buildEntry for each attempt, with the ID that the camera would get.
+func (r *Registry) addGatewayCamera(ctx context.Context, scope Scope, buildEntry func(media.CameraID) GatewayEntry) (camera Camera, err error) {
 	err = r.runTransaction(ctx, func(t *transaction) error {
+		id := t.allocateID()
+		entry := buildEntry(id)
 		if other := r.FindCamera(entry.Name); other != nil {
 			return apierror.Errorf(apierror.Conflict, "name %q is already in use", other.Name)
 		}
@@ -57,12 +63,8 @@ func (r *Registry) AddGatewayCamera(ctx context.Context, entry GatewayEntry, sco
 			return apierror.Errorf(apierror.TooLarge, "the registry holds its limit of %d cameras", MaxCameraCount)
 		}
 		camera = change.Camera
-		camera.ID, camera.CreatedAt, camera.Source = t.allocateID(), r.config.Now(), &entry.Source
-		ops := []control.Op{camera.newPutOp(), r.config.NewRecordOp(camera.ID, entry.SecretDigest)}
-		if entry.BuildOps != nil {
-			ops = append(ops, entry.BuildOps(camera)...)
-		}
-		return t.commitOps(ctx, ops...)
+		camera.ID, camera.CreatedAt, camera.Source = id, r.config.Now(), &entry.Source
+		return t.commitOps(ctx, camera.newPutOp(), r.config.NewRecordOp(id, entry.SecretDigest))
 	})
 	return camera, err
 }

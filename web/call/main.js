@@ -1,0 +1,140 @@
+// The page that a caller opens from a dispatcher's link. It needs no account, and opens no device before consent.
+import { Devices, watchPosition } from "./devices.js";
+import { Link, sleep } from "./link.js";
+import { canSendH264, Publisher } from "./publisher.js";
+
+const ASK_FOR_NEW_LINK = "To share video, ask the dispatcher for a new link.";
+const MESSAGES = {
+  taken: ["This link is in use on another phone", ASK_FOR_NEW_LINK],
+  ended: ["Video sharing has ended", "Your camera, microphone and location are no longer shared. You can close this page."],
+  expired: ["This link has expired", `Nothing is being shared. ${ASK_FOR_NEW_LINK}`],
+  invalid: ["This link is not valid", "Check that you opened all of it, or ask the dispatcher for a new link."],
+  unreachable: ["No connection", "This page keeps trying. Check your mobile data or Wi-Fi."],
+  unsupported: ["This browser cannot share video", "Open the link in Safari or Chrome."],
+};
+const REFUSED_RETRY_INTERVAL_MS = 1000;
+
+/** @param {string} selector */
+const find = (selector) => /** @type {HTMLInputElement} */ (document.querySelector(selector));
+
+const devices = new Devices();
+const publisher = new Publisher(devices, showStatus);
+let agency = "";
+let hasEnded = false;
+/** @type {(() => void) | undefined} */
+let stopPosition;
+
+/** @param {"message" | "consent" | "call"} id */
+function showSection(id) {
+  for (const section of document.querySelectorAll("section")) section.hidden = section.id !== id;
+}
+
+/** @param {keyof typeof MESSAGES} name */
+function showMessage(name) {
+  [find("#message h1").textContent, find("#message p").textContent] = MESSAGES[name];
+  showSection("message");
+}
+
+/** @param {keyof typeof MESSAGES} reason */
+function endCall(reason) {
+  if (hasEnded) return;
+  hasEnded = true;
+  stopPosition?.();
+  publisher.close();
+  devices.close();
+  showMessage(reason);
+}
+
+/** @param {boolean} isLive */
+function showStatus(isLive) {
+  const [status, preview] = [find("#status"), /** @type {HTMLVideoElement} */ (document.querySelector("video"))];
+  const text = isLive ? `Live and recorded: ${agency}` : "Connecting… Keep this page open.";
+  if (status.textContent !== text) status.textContent = text;
+  status.classList.toggle("live", isLive);
+  if (devices.video && /** @type {MediaStream | null} */ (preview.srcObject)?.getTracks()[0] !== devices.video) {
+    preview.srcObject = new MediaStream([devices.video]);
+  }
+}
+
+/** @type {(selector: string, label: string, isOn: boolean) => void} */
+const showToggle = (selector, label, isOn) => {
+  find(selector).textContent = `${label} ${isOn ? "on" : "off"}`;
+  find(selector).setAttribute("aria-pressed", String(isOn));
+};
+
+/** @param {boolean} isShared */
+function shareSound(isShared) {
+  if (devices.audio) devices.audio.enabled = isShared;
+  find("#sound").disabled = !devices.audio;
+  showToggle("#sound", "Sound", isShared && Boolean(devices.audio));
+}
+
+/** @param {boolean} isShared */
+function shareLocation(isShared) {
+  stopPosition?.();
+  publisher.sendPosition(undefined);
+  stopPosition = isShared ? watchPosition((position) => publisher.sendPosition(position), () => shareLocation(false)) : undefined;
+  showToggle("#location", "Location", isShared);
+}
+
+async function switchCamera() {
+  find("#switch-camera").disabled = true;
+  // If the other camera fails, the publisher opens one again.
+  await devices.reopenCamera(true).catch(() => devices.reopenCamera(true)).then(() => publisher.followCamera()).catch(() => {});
+  find("#switch-camera").disabled = false;
+}
+
+/** A phone stops its camera when its screen locks. The browser releases the lock whenever the page is hidden. */
+function keepScreenOn() {
+  if (!hasEnded && !document.hidden) navigator.wakeLock?.request().catch(() => {});
+}
+
+/**
+ * The link is bound only once the camera is open, so it still works in another browser if this one has no access.
+ * @param {Link} link
+ */
+async function startCall(link) {
+  find("#start").disabled = true;
+  try {
+    await devices.open();
+  } catch (error) {
+    find("#problem").textContent = /** @type {Error} */ (error).name === "NotAllowedError"
+      ? "The camera is blocked. Allow it for this page in the browser's settings, and try again."
+      : "The camera did not start. Close other apps that use it, and try again.";
+    find("#start").disabled = false;
+    return;
+  }
+  if (hasEnded) return;
+  showSection("call");
+  showStatus(false);
+  shareSound(true);
+  shareLocation(find("#location-consent").checked);
+  keepScreenOn();
+  document.addEventListener("visibilitychange", keepScreenOn);
+  for (; !hasEnded; await sleep(REFUSED_RETRY_INTERVAL_MS)) {
+    const { state, push_secret: secret = "" } = await link.request("claim");
+    if (state === "open") await publisher.publish(secret);
+    else endCall(state);
+  }
+}
+
+async function openLink() {
+  const link = new Link(location.hash.slice(1));
+  const status = await link.request("read", () => showMessage("unreachable"));
+  if (status.state !== "open") return endCall(status.state);
+  find(".agency").textContent = agency = status.agency;
+  find("#start").onclick = () => startCall(link);
+  find("#stop").onclick = find("#decline").onclick = () => {
+    endCall("ended");
+    link.request("end");
+  };
+  find("#switch-camera").onclick = switchCamera;
+  find("#sound").onclick = () => shareSound(!devices.audio?.enabled);
+  find("#location").onclick = () => shareLocation(!stopPosition);
+  showSection("consent");
+}
+
+// A new link that opens in the same tab changes only the fragment.
+addEventListener("hashchange", () => location.reload());
+if (navigator.mediaDevices && canSendH264()) openLink();
+else showMessage("unsupported");
