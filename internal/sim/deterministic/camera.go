@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/wire"
@@ -29,9 +30,7 @@ type camera struct {
 	captures     []capture
 	sentFrames   map[media.Sequence]*sentFrame
 	acknowledged media.SequenceSet
-	owners       map[media.Epoch]uint64
-	// endedAt holds, for each epoch, when the control store first said that it had stopped.
-	endedAt map[media.Epoch]media.Instant
+	fencingState
 	// firstValidGeneration is one more than the last key generation whose revocation has succeeded.
 	firstValidGeneration uint32
 }
@@ -40,6 +39,8 @@ type capture struct {
 	at      media.Instant
 	track   media.Track
 	payload []byte
+	// acceptedEpochs lists the epochs under which a second member could accept the payload.
+	acceptedEpochs []media.Epoch
 	// isRequired is false for low-rate video, a clone's frame, and one that a fault on the device may have destroyed.
 	isRequired bool
 }
@@ -63,7 +64,8 @@ func newCamera(s *Simulation, id media.CameraID) *camera {
 			Cluster:   s.clusterKey.Public(),
 			Addresses: []string{"balancer.test:1"},
 		},
-		sentFrames: map[media.Sequence]*sentFrame{}, owners: map[media.Epoch]uint64{}, endedAt: map[media.Epoch]media.Instant{},
+		sentFrames:   map[media.Sequence]*sentFrame{},
+		fencingState: fencingState{owners: map[media.Epoch]mesh.ProcessID{}, endedAt: map[media.Epoch]media.Instant{}},
 	}
 	if addresses := s.listAddresses(nil, id); addresses != nil {
 		c.key.Addresses = addresses
@@ -82,6 +84,7 @@ func (c *camera) newPayload(a *agent, track media.Track, isKeyframe bool) []byte
 	}
 	payload := make([]byte, size)
 	binary.BigEndian.PutUint32(payload, uint32(len(c.captures)))
+	payload[4+copy(payload[4:], payloadMarker)] = byte(c.id)
 	binary.BigEndian.PutUint64(payload[size-8:], c.sim.random.Uint64())
 	isRequired := a == c.agent && track.Series().IsBackfilled()
 	c.captures = append(c.captures, capture{at: c.sim.now, track: track, payload: payload, isRequired: isRequired})

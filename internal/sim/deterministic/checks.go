@@ -16,30 +16,14 @@ import (
 // Each check runs in the step that could violate it. Checks that docs/simulator.md also has keep
 // their names.
 
-// checkFencing runs when a frame is stored, published or acknowledged under epoch.
-func (c *camera) checkFencing(sequence media.Sequence, epoch media.Epoch, action string) {
-	sent := c.sentFrames[sequence]
-	endedAt, hasEnded := c.endedAt[epoch]
-	switch {
-	case sent == nil:
-		c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x was %s and never sent", c.id, sequence, action)
-	case sent.isRevoked:
-		c.sim.reportViolation("revoked_frame", "camera %d: sequence %#x was %s", c.id, sequence, action)
-	case epoch < sent.agentEpoch || (hasEnded && sent.at > endedAt):
-		c.sim.reportViolation("stale_epoch_frame", "camera %d: sequence %#x was %s under epoch %d", c.id, sequence, action, epoch)
-	}
-}
-
 func (c *camera) checkAcknowledgement(sequence media.Sequence, epoch media.Epoch) {
 	c.checkFencing(sequence, epoch, "acknowledged")
-	copyCount := 0
-	for _, n := range c.sim.nodes {
-		if n.disk.reported[c.id].Contains(sequence) {
-			copyCount++
-		}
-	}
-	if copyCount < 2 {
-		c.sim.reportViolation("early_acknowledgement", "camera %d: sequence %#x has %d synced copies", c.id, sequence, copyCount)
+	holders := c.sim.filterNodes(func(n *node) bool { return n.disk.reported[c.id].Contains(sequence) })
+	switch {
+	case len(holders) < 2:
+		c.sim.reportViolation("early_acknowledgement", "camera %d: sequence %#x has %d synced copies", c.id, sequence, len(holders))
+	case countDistinct(holders, (*node).getDomain) < 2 && !c.hasHadOneDomain:
+		c.sim.reportViolation("early_acknowledgement", "camera %d: sequence %#x is synced in one failure domain", c.id, sequence)
 	}
 	c.acknowledged.AddSequence(sequence)
 	c.sim.summary.AcknowledgedFrames++
@@ -48,10 +32,14 @@ func (c *camera) checkAcknowledgement(sequence media.Sequence, epoch media.Epoch
 
 func (c *camera) checkSession(a *agent, session core.SessionInfo) {
 	c.sim.writeTrace("camera %d has a session: %+v", c.id, session)
-	if owner, isKnown := c.owners[session.Epoch]; (isKnown && owner != session.OwnerProcess) || session.Epoch < a.highestEpoch {
+	if session.Epoch < a.highestEpoch {
 		c.sim.reportViolation("epoch_conflict", "camera %d accepted %+v after epoch %d", c.id, session, a.highestEpoch)
 	}
-	c.owners[session.Epoch], a.highestEpoch = session.OwnerProcess, session.Epoch
+	if _, isStarted := c.owners[session.Epoch]; !isStarted {
+		c.sim.reportViolation("unfenced_epoch", "camera %d has a session of epoch %d, which has not started", c.id, session.Epoch)
+	}
+	c.checkOwner(session.Epoch, mesh.ProcessID(session.OwnerProcess))
+	a.highestEpoch = session.Epoch
 }
 
 // checkPayload verifies that frame was captured on its track and that its sequence names no other frame. It
@@ -76,7 +64,7 @@ func (c *camera) checkPayload(frame *media.Frame) (captured *capture) {
 }
 
 func (c *camera) findCapture(frame *media.Frame) *capture {
-	if len(frame.Payload) < 4 {
+	if len(frame.Payload) < 4 || frame.Track == media.TrackEvent {
 		return nil
 	}
 	if index := int(binary.BigEndian.Uint32(frame.Payload)); index < len(c.captures) && c.captures[index].track == frame.Track {
@@ -118,42 +106,48 @@ func (v *viewer) checkItem(item *fanout.Item) {
 	s.updateDigest(sequence)
 }
 
-// checkRecordChange verifies a compare-and-swap, and notes the epochs that it declares stopped.
+// checkRecordChange verifies a compare-and-swap.
 func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 	if next.Configuration != previous.Configuration {
 		s.summary.EpochChanges++
 		if next.Epoch <= previous.Epoch {
-			s.reportViolation("epoch_conflict", "camera %d: pair %v follows %v", next.Camera, next.Configuration, previous.Configuration)
+			s.reportViolation("epoch_conflict", "camera %d: %v follows %v", next.Camera, next.Configuration, previous.Configuration)
 		}
-		if next.IsUnsealed(previous.Epoch) {
+	}
+	for _, unsealed := range next.Unsealed {
+		if !previous.IsUnsealed(unsealed.Epoch) {
 			s.summary.UnsealedEpochs++
 		}
 	}
-	if next.IsAssigned() && next.Owner.Node == next.Replica.Node {
-		s.reportViolation("under_replicated", "camera %d: pair %v is on one node", next.Camera, next.Configuration)
+	var members []*node
+	for _, member := range next.ListMembers() {
+		members = append(members, s.getNode(member.Node))
+	}
+	if countDistinct(members, (*node).getID) < len(members) || next.HasStandby() && countDistinct(members, (*node).getDomain) < len(members) {
+		s.reportViolation("under_replicated", "camera %d: members of %v share a node or a failure domain", next.Camera, next.Configuration)
 	}
 	s.checkSubclusters(previous, next)
-	if int(next.Camera) > len(s.cameras) {
-		return
-	}
-	c := s.getCamera(next.Camera)
-	// Only an owner that is a member of the preceding epoch can end it after the commit. A revocation has no owner.
-	isMove := next.IsAssigned() && len(next.Previous) == 1 && next.Previous[0].HasMember(next.Owner) && next.Previous[0].Epoch+1 == next.Epoch
-	for epoch := range next.Epoch {
-		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && (!isMove || epoch != next.Previous[0].Epoch) {
-			c.endedAt[epoch] = s.now
-		}
+	if int(next.Camera) <= len(s.cameras) {
+		s.getCamera(next.Camera).checkCommit(next)
 	}
 }
 
-// checkSubclusters verifies that a pair is in the record's subcluster, and that the list of footage only grows.
+func countDistinct[Key comparable](nodes []*node, getKey func(*node) Key) int {
+	keys := map[Key]bool{}
+	for _, n := range nodes {
+		keys[getKey(n)] = true
+	}
+	return len(keys)
+}
+
+// checkSubclusters verifies that all members are in the record's subcluster, and that the list of footage only grows.
 func (s *Simulation) checkSubclusters(previous, next *record.Record) {
 	if !previous.IsUnplaced && previous.Subcluster != next.Subcluster {
 		s.summary.Evacuations++
 	}
-	for _, member := range [...]mesh.Member{next.Owner, next.Replica} {
-		if next.IsAssigned() && (next.IsUnplaced || s.getNode(member.Node).info.Subcluster != next.Subcluster) {
-			s.reportViolation("split_pair", "camera %d: pair %v is not in subcluster %d", next.Camera, next.Configuration, next.Subcluster)
+	for _, member := range next.ListMembers() {
+		if next.IsUnplaced || s.getNode(member.Node).info.Subcluster != next.Subcluster {
+			s.reportViolation("split_pair", "camera %d: %v is not in subcluster %d", next.Camera, next.Configuration, next.Subcluster)
 		}
 	}
 	for _, subcluster := range previous.ListFootageSubclusters() {
@@ -167,17 +161,6 @@ func (s *Simulation) checkSubclusters(previous, next *record.Record) {
 func (c *camera) checkFootageIsListed(n *node) {
 	if current := c.getRecord(); !slices.Contains(current.ListFootageSubclusters(), n.info.Subcluster) {
 		c.sim.reportViolation("unlisted_footage", "camera %d: node %d stores a frame, and %+v lacks its subcluster", c.id, n.info.ID, current.Subclusters)
-	}
-}
-
-// noteAppliedMove ends the epoch before a move as soon as the new owner could announce the next.
-func (s *Simulation) noteAppliedMove(member mesh.Member, applied *record.Record) {
-	if applied == nil || len(applied.Previous) == 0 || applied.Owner != member || int(applied.Camera) > len(s.cameras) {
-		return
-	}
-	c := s.getCamera(applied.Camera)
-	if _, hasEnded := c.endedAt[applied.Previous[0].Epoch]; !hasEnded {
-		c.endedAt[applied.Previous[0].Epoch] = s.now
 	}
 }
 

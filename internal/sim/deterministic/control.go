@@ -123,8 +123,8 @@ func (c *controlStore) applyRequest(p *process, request *coordinator.Request) []
 		results[index].IsApplied = request.Proposals != nil && c.swapRecord(request.Proposals[index])
 		results[index].Record = c.records[id]
 		if committed := c.records[id]; results[index].IsApplied {
-			c.sim.writeTrace("node %d commits camera %d: %v, unsealed %v, revoked %v",
-				p.self.Node, id, committed.Configuration, committed.Unsealed, committed.Revoked)
+			c.sim.writeTrace("node %d commits camera %d: %v, previous %v, unsealed %v, revoked %v",
+				p.self.Node, id, committed.Configuration, committed.Previous, committed.Unsealed, committed.Revoked)
 		}
 	}
 	return results

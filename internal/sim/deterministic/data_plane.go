@@ -44,7 +44,7 @@ func (p *process) startDataPlane() {
 	})
 	p.outputs = shard.Outputs{
 		SendDatagram: p.sendToAgent,
-		SendMessage:  p.Send,
+		SendMessage:  p.sendFromShard,
 		AppendFrame:  p.appendFrame,
 		Fanout:       checkedFanout{p.hub, s},
 		HandleReport: func(report coordinator.Report) { p.reports = append(p.reports, report) },
@@ -87,6 +87,11 @@ type checkedFanout struct {
 }
 
 func (f checkedFanout) Publish(epoch media.Epoch, delivery media.Delivery) {
-	f.sim.getCamera(delivery.Camera).checkFencing(delivery.Sequence, epoch, "published")
+	f.sim.getCamera(delivery.Camera).checkRelease(&delivery.Frame, epoch, "published")
 	f.Hub.Publish(epoch, delivery)
+}
+
+func (f checkedFanout) PublishAccepted(epoch media.Epoch, delivery media.Delivery) {
+	f.sim.getCamera(delivery.Camera).checkRelease(&delivery.Frame, epoch, "published")
+	f.Hub.PublishAccepted(epoch, delivery)
 }

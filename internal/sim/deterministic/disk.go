@@ -79,7 +79,7 @@ func (p *process) handleCommit(commits []store.Commit, err error) {
 }
 
 func (p *process) appendFrame(frame media.Frame, epoch media.Epoch) error {
-	p.sim.getCamera(frame.Camera).checkFencing(frame.Sequence, epoch, "stored")
+	p.sim.getCamera(frame.Camera).checkRelease(&frame, epoch, "stored")
 	p.sim.getCamera(frame.Camera).checkFootageIsListed(p.node)
 	return p.store.Append(frame, epoch)
 }

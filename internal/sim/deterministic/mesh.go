@@ -84,11 +84,23 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 
 // Send models mesh.Mesh.Send.
 func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+	return p.sendMessage(to, kind, slices.Concat(parts...), nil)
+}
+
+// sendFromShard is Send for a message that may replicate frames.
+func (p *process) sendFromShard(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+	data := slices.Concat(parts...)
+	return p.sendMessage(to, kind, data, p.listCarriedFrames(data))
+}
+
+func (p *process) sendMessage(to mesh.NodeID, kind mesh.Kind, data []byte, frames []carriedFrame) bool {
 	if slices.Contains(coordinator.MessageKinds, kind) && p.losesAnnouncements || p.sim.messageLosses > 0 && p.sim.drawBool(messageLossRatio) {
 		return true
 	}
-	data := slices.Concat(parts...)
-	return p.sendInput(to, kind, len(data), func(receiver *process) { receiver.handlers[kind](p.self, data) })
+	return p.sendInput(to, kind, len(data), func(receiver *process) {
+		receiver.noteReceivedFrames(frames)
+		receiver.handlers[kind](p.self, data)
+	})
 }
 
 // QueueUsage models mesh.Mesh.QueueUsage.

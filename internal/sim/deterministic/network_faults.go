@@ -56,11 +56,12 @@ func (s *Simulation) loseHeartbeats(n *node) func() {
 	return raiseCounters(counters...)
 }
 
-func (c *camera) getMemberNodes() []*node {
-	if current := c.getRecord(); current.IsAssigned() {
-		return []*node{c.sim.getNode(current.Owner.Node), c.sim.getNode(current.Replica.Node)}
+// getMemberNodes returns the nodes of the owner, the replica and the standby of the highest epoch that is committed or has started.
+func (c *camera) getMemberNodes() (nodes []*node) {
+	for _, member := range c.getRecord().AtEpoch(c.serving.Epoch).ListMembers() {
+		nodes = append(nodes, c.sim.getNode(member.Node))
 	}
-	return nil
+	return nodes
 }
 
 // hideRecords delays every record, proposal and seal request for members, which otherwise keep working.

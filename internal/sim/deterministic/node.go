@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -44,6 +45,11 @@ func newNode(s *Simulation, index int) *node {
 	}
 	return n
 }
+
+func (n *node) getID() mesh.NodeID { return n.info.ID }
+
+// getDomain returns the node's failure domain. A node that declares none is its own.
+func (n *node) getDomain() string { return cmp.Or(n.info.FailureDomain, "node "+n.info.ID.String()) }
 
 func (n *node) isRunning() bool { return n.process != nil && n.pauses == 0 }
 

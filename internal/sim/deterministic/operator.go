@@ -25,7 +25,8 @@ func (c *camera) submitEdit(edit record.Edit, onSuccess func()) {
 	submit := func() bool {
 		if n := c.sim.drawNode(); n.isRunning() && !isDone {
 			n.process.coordinator.SubmitEdit(n.process.getNow(), c.id, guardedEdit, func(edited *record.Record, err error) {
-				if err == nil && len(edited.Unsealed) == 0 && !isDone {
+				if err == nil && !edited.HasUnendedConfigurations() && !isDone {
+					c.requireEnded(edited.GetFirstEpoch(), nil, "an edit succeeds")
 					isDone = true
 					c.sim.scheduleAfter(0, onSuccess)
 				}

@@ -28,6 +28,9 @@ const (
 	quorumTimeout = 2500 * time.Millisecond
 )
 
+// usesStandbys gives each camera a third member where there is a third failure domain.
+var usesStandbys bool
+
 // process is one run of a node's program.
 type process struct {
 	sim  *Simulation
@@ -45,7 +48,9 @@ type process struct {
 	shards      *shard.Group
 	outputs     shard.Outputs
 	reports     []coordinator.Report
-	handlers    map[mesh.Kind]mesh.Handler
+	// updates holds the coordinator's latest Update of each camera that has an agent.
+	updates  map[media.CameraID]coordinator.Update
+	handlers map[mesh.Kind]mesh.Handler
 	peerView
 	watchRevision      control.Revision
 	losesAnnouncements bool
@@ -67,6 +72,7 @@ func newProcess(n *node) *process {
 		self:        mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)},
 		startedAt:   s.now,
 		committedAt: s.now,
+		updates:     map[media.CameraID]coordinator.Update{},
 		handlers:    map[mesh.Kind]mesh.Handler{}, peerView: newPeerView(n),
 		tickCount: s.random.IntN(ticksPerCommit), isViewStale: true,
 	}
@@ -87,6 +93,9 @@ func newProcess(n *node) *process {
 	s.checkRecovery(n, p.store)
 	p.startDataPlane()
 	p.coordinator = coordinator.New(0, p.self)
+	if usesStandbys {
+		p.coordinator.EnableStandbys()
+	}
 	for _, kind := range coordinator.MessageKinds {
 		p.Handle(kind, func(from mesh.Member, data []byte) {
 			p.coordinator.HandleMessage(p.getNow(), from, data)
@@ -112,7 +121,7 @@ func (p *process) applyCoordinatorEffects() {
 	effects := p.coordinator.TakeEffects()
 	for _, update := range effects.Updates {
 		p.shards.ApplyUpdate(update)
-		p.sim.noteAppliedMove(p.self, update.Record)
+		p.checkUpdate(update)
 	}
 	for _, message := range effects.Messages {
 		p.Send(message.To, message.Kind, message.Body)

@@ -22,6 +22,8 @@ var (
 	restartCameraCount = flag.Int("restart-cameras", 800, "number of cameras in TestWholeClusterRestartReassignsEveryCamera")
 )
 
+func init() { flag.BoolVar(&usesStandbys, "standbys", false, "give each camera a third member") }
+
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, RunSeed) }
 
 func TestRandomSiteFaults(t *testing.T) {
@@ -57,6 +59,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 			total.Steps += summary.Steps
 			total.Faults += summary.Faults
 			total.EpochChanges += summary.EpochChanges
+			total.PromisedEpochs += summary.PromisedEpochs
 			total.UnsealedEpochs += summary.UnsealedEpochs
 			total.Evacuations += summary.Evacuations
 			total.OpenedLinks += summary.OpenedLinks

@@ -55,6 +55,7 @@ func (c *camera) restoreRecord(restored, surviving control.Entry) {
 	if s.control.putRecord(restored.Key, restored.Value) == nil {
 		return
 	}
+	c.checkCommit(c.getRecord())
 	restoredRevision := c.getRecord().Revision
 	s.scheduleAfter(s.drawDuration(0, maxMergeDelay), func() {
 		previous, current := c.getRecord(), c.getRecordEntry()

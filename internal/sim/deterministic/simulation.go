@@ -74,8 +74,9 @@ type Simulation struct {
 
 // Summary counts what happened in a run. Equal seeds give equal summaries.
 type Summary struct {
-	Steps, Faults                uint64
-	EpochChanges, UnsealedEpochs uint64
+	Steps, Faults uint64
+	// EpochChanges counts the commits that raise an epoch, and PromisedEpochs the epochs that started with no commit.
+	EpochChanges, PromisedEpochs, UnsealedEpochs uint64
 	// Evacuations counts the cameras that changed their subcluster, and OpenedLinks the links that were opened on demand.
 	Evacuations, OpenedLinks uint64
 	Revocations, Restores    uint64
