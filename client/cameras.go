@@ -34,6 +34,10 @@ type Camera struct {
 	Name  string      `json:"name"`
 	Group string      `json:"group"`
 	State CameraState `json:"state"`
+	// Gateway is set for a camera that has no agent of its own.
+	Gateway *GatewaySource `json:"gateway,omitempty"`
+	// SourceDelayUnknown means that the age of the video omits the delay before the gateway, which nothing bounds.
+	SourceDelayUnknown bool `json:"source_delay_unknown,omitempty"`
 	// AwaitingKey means that the camera is offline because no device has used its new key.
 	AwaitingKey bool `json:"awaiting_key,omitempty"`
 	// AwaitingApproval means that the camera is offline, and that its ProvisionalDevices are refused while nodes are unreachable.
@@ -104,6 +108,8 @@ type CameraDetail struct {
 	// RefusedFrames counts frames that the cluster refused for good, and that the spool keeps.
 	RefusedFrames uint64 `json:"refused_frames"`
 	Epoch         Epoch  `json:"epoch"`
+	// PullAddress is the scheme and the host from which a gateway pulls the camera. Only an administrator gets it.
+	PullAddress string `json:"pull_address,omitempty"`
 	// OwnerNode and ReplicaNode are node IDs, or 0 while the camera has no owner.
 	OwnerNode   int `json:"owner_node"`
 	ReplicaNode int `json:"replica_node"`

@@ -34,6 +34,8 @@ type CameraKey struct {
 	Name      string   `json:"name"`
 	Group     string   `json:"group"`
 	StreamKey string   `json:"stream_key"`
+	// PushURLs replaces StreamKey for a camera that pushes to gateways. A pulled camera has neither.
+	PushURLs *PushURLs `json:"push_urls,omitempty"`
 	// Pending means that an unreachable node may still accept the key that this one replaces.
 	Pending bool `json:"pending,omitempty"`
 }

@@ -18,12 +18,14 @@ type GatewayReport struct {
 	Version      string           `json:"version"`
 	Endpoints    GatewayEndpoints `json:"endpoints"`
 	PullNetworks []string         `json:"pull_networks,omitempty"`
-	// RefusedCameras have an address that is outside PullNetworks, or that this gateway cannot resolve.
+	// RefusedCameras are those that this gateway has recently failed to pull.
 	RefusedCameras []CameraID `json:"refused_cameras,omitempty"`
 	CameraCount    int        `json:"camera_count"`
 	BacklogBytes   int64      `json:"backlog_bytes"`
 	// IsStopping passes the gateway's cameras to the others at once.
 	IsStopping bool `json:"stopping,omitempty"`
+	// NeedsCurrentState makes the node wait for the latest commit, which may have issued a secret.
+	NeedsCurrentState bool `json:"needs_current_state,omitempty"`
 	// AssignmentDigest is the Digest of the gateway's current assignment.
 	AssignmentDigest string `json:"assignment_digest,omitempty"`
 }
@@ -33,8 +35,8 @@ type GatewayAssignment struct {
 	Digest string `json:"digest"`
 	// Addresses are the base URLs of the nodes.
 	Addresses []string `json:"addresses,omitempty"`
-	// StreamKey has the cluster's public key and some ingest addresses. Its camera and private key are zero.
-	StreamKey string `json:"stream_key,omitempty"`
+	// ClusterKey is the public key to which spools are sealed.
+	ClusterKey []byte `json:"cluster_key,omitempty"`
 	// Cameras has every gateway camera whose secret is valid, by ID.
 	Cameras []AssignedCamera `json:"cameras,omitempty"`
 }
@@ -48,10 +50,10 @@ type AssignedCamera struct {
 	SRTPassphrase string `json:"srt_passphrase,omitempty"`
 	// URL is set for a camera that this gateway is to pull.
 	URL string `json:"url,omitempty"`
-	// IsHeld says that the camera's latest claim was this gateway's.
-	IsHeld      bool      `json:"held,omitempty"`
-	Position    *Position `json:"position,omitempty"`
-	SourceDelay string    `json:"source_delay,omitempty"`
+	// HasOtherHolder says that another gateway that is online has the pulled camera. This one then claims it only once it has video.
+	HasOtherHolder bool      `json:"other_holder,omitempty"`
+	Position       *Position `json:"position,omitempty"`
+	SourceDelay    string    `json:"source_delay,omitempty"`
 }
 
 // GatewayClaim asks the cluster to accept a camera's frames from a gateway.
@@ -61,6 +63,8 @@ type GatewayClaim struct {
 	// PublicKey is that of the gateway's stream key for this camera and secret.
 	PublicKey []byte `json:"public_key"`
 	Spool     uint64 `json:"spool"`
+	// IsRenewal makes the claim fail with a conflict if another gateway has claimed the camera since this one's last grant.
+	IsRenewal bool `json:"renewal,omitempty"`
 	// IsBacklogOnly leaves the live video to the gateway that has the camera.
 	IsBacklogOnly bool `json:"backlog_only,omitempty"`
 }

@@ -469,6 +469,27 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Replace a camera's stream key, revoked or not.
       x-role: administrator
+  /api/v1/cameras/{id}/source:
+    patch:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SourceUpdate"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Camera"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Change a gateway camera's URL, position or source delay.
+      x-role: administrator
   /api/v1/cameras/{id}/timeline:
     get:
       parameters:
@@ -625,6 +646,124 @@ paths:
           $ref: "#/components/responses/Error"
       summary: List footage requests with their progress, open ones first.
       x-role: viewer
+  /api/v1/gateway-cameras:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewGatewayCamera"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraKey"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a camera that pushes to gateways, or that a gateway pulls. A url needs all camera groups.
+      x-role: administrator
+  /api/v1/gateway/claims:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/GatewayClaim"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GatewayGrant"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Authorize a gateway's key for one gateway camera. Gateways call this.
+      x-role: gateway
+  /api/v1/gateway/enrolment:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/GatewayEnrolment"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Bind a gateway's credential to its enrolment token. Gateways call this.
+  /api/v1/gateway/reports:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/GatewayReport"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GatewayAssignment"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Take a gateway's heartbeat, and return its cameras. Gateways call this.
+      x-role: gateway
+  /api/v1/gateways:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GatewayList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the gateways.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewGateway"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GatewayToken"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a gateway, and return its enrolment token once.
+      x-role: administrator
+  /api/v1/gateways/{gateway}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.gateway"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RevokeResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Revoke a gateway.
+      x-role: administrator
   /api/v1/groups:
     get:
       responses:
@@ -1239,6 +1378,13 @@ components:
       required: true
       schema:
         type: string
+    path.gateway:
+      description: A gateway's name.
+      in: path
+      name: gateway
+      required: true
+      schema:
+        type: string
     path.group:
       description: A camera group.
       in: path
@@ -1751,6 +1897,30 @@ components:
         - east
         - north
       type: object
+    AssignedCamera:
+      properties:
+        id:
+          type: integer
+        kind:
+          type: string
+        other_holder:
+          type: boolean
+        position:
+          $ref: "#/components/schemas/Position"
+        secret_digest:
+          format: byte
+          type: string
+        source_delay:
+          type: string
+        srt_passphrase:
+          type: string
+        url:
+          type: string
+      required:
+        - id
+        - kind
+        - secret_digest
+      type: object
     AuditEvent:
       properties:
         action:
@@ -1818,6 +1988,8 @@ components:
           type: integer
         backlog_orphaned_on:
           type: integer
+        gateway:
+          $ref: "#/components/schemas/GatewaySource"
         group:
           type: string
         id:
@@ -1855,6 +2027,8 @@ components:
           type: array
         rate_limit_kbps:
           type: integer
+        source_delay_unknown:
+          type: boolean
         source_error:
           type: string
         spool_full:
@@ -1907,6 +2081,8 @@ components:
           type: integer
         epoch:
           type: integer
+        gateway:
+          $ref: "#/components/schemas/GatewaySource"
         group:
           type: string
         id:
@@ -1950,12 +2126,16 @@ components:
           items:
             type: string
           type: array
+        pull_address:
+          type: string
         rate_limit_kbps:
           type: integer
         refused_frames:
           type: integer
         replica_node:
           type: integer
+        source_delay_unknown:
+          type: boolean
         source_error:
           type: string
         spool_full:
@@ -2033,6 +2213,8 @@ components:
           type: string
         pending:
           type: boolean
+        push_urls:
+          $ref: "#/components/schemas/PushURLs"
         stream_key:
           type: string
       required:
@@ -2349,6 +2531,168 @@ components:
       required:
         - requests
         - total_count
+      type: object
+    Gateway:
+      properties:
+        backlog_bytes:
+          type: integer
+        camera_count:
+          type: integer
+        endpoints:
+          $ref: "#/components/schemas/GatewayEndpoints"
+        last_contact:
+          format: date-time
+          type: string
+        name:
+          type: string
+        pull_networks:
+          items:
+            type: string
+          type: array
+        state:
+          type: string
+        version:
+          type: string
+      required:
+        - name
+        - state
+        - endpoints
+        - camera_count
+        - backlog_bytes
+      type: object
+    GatewayAssignment:
+      properties:
+        addresses:
+          items:
+            type: string
+          type: array
+        cameras:
+          items:
+            $ref: "#/components/schemas/AssignedCamera"
+          type: array
+        cluster_key:
+          format: byte
+          type: string
+        digest:
+          type: string
+      required:
+        - digest
+      type: object
+    GatewayClaim:
+      properties:
+        backlog_only:
+          type: boolean
+        camera:
+          type: integer
+        public_key:
+          format: byte
+          type: string
+        renewal:
+          type: boolean
+        secret_digest:
+          format: byte
+          type: string
+        spool:
+          type: integer
+      required:
+        - camera
+        - secret_digest
+        - public_key
+        - spool
+      type: object
+    GatewayEndpoints:
+      properties:
+        https:
+          type: string
+        rtmp:
+          type: string
+        rtmps:
+          type: string
+        srt:
+          type: string
+      type: object
+    GatewayEnrolment:
+      properties:
+        credential_digest:
+          format: byte
+          type: string
+        name:
+          type: string
+        secret:
+          type: string
+      required:
+        - name
+        - secret
+        - credential_digest
+      type: object
+    GatewayGrant:
+      properties:
+        stream_key:
+          type: string
+      required:
+        - stream_key
+      type: object
+    GatewayList:
+      properties:
+        gateways:
+          items:
+            $ref: "#/components/schemas/Gateway"
+          type: array
+      required:
+        - gateways
+      type: object
+    GatewayReport:
+      properties:
+        assignment_digest:
+          type: string
+        backlog_bytes:
+          type: integer
+        camera_count:
+          type: integer
+        endpoints:
+          $ref: "#/components/schemas/GatewayEndpoints"
+        needs_current_state:
+          type: boolean
+        pull_networks:
+          items:
+            type: string
+          type: array
+        refused_cameras:
+          items:
+            type: integer
+          type: array
+        stopping:
+          type: boolean
+        version:
+          type: string
+      required:
+        - version
+        - endpoints
+        - camera_count
+        - backlog_bytes
+      type: object
+    GatewaySource:
+      properties:
+        holder:
+          type: string
+        kind:
+          type: string
+        position:
+          $ref: "#/components/schemas/Position"
+        source_delay:
+          type: string
+      required:
+        - kind
+      type: object
+    GatewayToken:
+      properties:
+        enrolment_token:
+          type: string
+        name:
+          type: string
+      required:
+        - name
+        - enrolment_token
       type: object
     Group:
       properties:
@@ -2761,6 +3105,28 @@ components:
       required:
         - kind
       type: object
+    NewGateway:
+      properties:
+        name:
+          type: string
+      required:
+        - name
+      type: object
+    NewGatewayCamera:
+      properties:
+        group:
+          type: string
+        name:
+          type: string
+        position:
+          $ref: "#/components/schemas/Position"
+        source_delay:
+          type: string
+        url:
+          type: string
+      required:
+        - name
+      type: object
     NewHold:
       properties:
         cameras:
@@ -2954,6 +3320,17 @@ components:
         area:
           $ref: "#/components/schemas/Area"
       type: object
+    PushURLs:
+      properties:
+        rtmp:
+          type: string
+        rtmps:
+          type: string
+        srt:
+          type: string
+        whip:
+          type: string
+      type: object
     ReissueRequest:
       properties:
         cameras:
@@ -3080,6 +3457,17 @@ components:
         password:
           type: string
         username:
+          type: string
+      type: object
+    SourceUpdate:
+      properties:
+        position:
+          $ref: "#/components/schemas/Position"
+        remove_position:
+          type: boolean
+        source_delay:
+          type: string
+        url:
           type: string
       type: object
     Status:

@@ -39,17 +39,20 @@ func (s *Server) issueKey(ctx context.Context, camera *fleet.Camera) (client.Cam
 		return client.CameraKey{}, apierror.Errorf(apierror.Conflict,
 			`camera %q is in the recovery group %q; run "fieldcam camera move" before it gets a key`, camera.Name, camera.Group)
 	}
-	key := s.Fleet.NewStreamKey(camera.ID)
-	isPending, err := s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
+	key, publicKey, err := s.drawKey(camera)
+	if err != nil {
+		return client.CameraKey{}, err
+	}
+	key.Pending, err = s.Ownership.RotateKey(ctx, camera.ID, publicKey)
 	if errors.Is(err, ownership.ErrUnknownCamera) {
 		if err = s.createMissingRecords(ctx, false, camera); err == nil {
-			isPending, err = s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
+			key.Pending, err = s.Ownership.RotateKey(ctx, camera.ID, publicKey)
 		}
 	}
 	if err != nil {
 		return client.CameraKey{}, err
 	}
-	return client.CameraKey{ID: camera.ID, Name: camera.Name, Group: camera.Group, StreamKey: key.Encode(), Pending: isPending}, nil
+	return key, nil
 }
 
 // reissueKeys replaces lost keys. It skips every key that a device has used, so it stops no camera.
@@ -96,7 +99,7 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 // hasUnusedKey consults hasFootage, because a restored record lacks the connections after the backup.
 func (s *Server) hasUnusedKey(id media.CameraID, hasFootage func(media.CameraID) bool) bool {
 	record, exists := s.Ownership.Lookup(id)
-	if !exists || record.Revoked || record.EnrolledSpool != 0 {
+	if !exists || record.Revoked || record.EnrolledSpool != 0 || s.isGatewayCamera(id) {
 		return false
 	}
 	// If no restore has followed the rotation, all footage is from earlier keys.

@@ -98,6 +98,9 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		LostFrames:        status.Agent.LostFrames,
 		RefusedFrames:     status.Agent.RefusedFrames,
 	}
+	if c.principal.Role.Includes(administrator) {
+		detail.PullAddress = formatPullAddress(camera.Source)
+	}
 	if detail.State == client.CameraUnknown {
 		detail.Modems = detail.Modems[:0]
 	} else if !status.Connected {

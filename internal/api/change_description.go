@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording"
@@ -40,6 +41,8 @@ var keysByAction = map[string]string{
 	cancelRequestAction:  upload.RequestKeyPrefix,
 	groupUploadAction:    upload.GroupKeyPrefix,
 	cameraUploadAction:   upload.CameraKeyPrefix,
+	"gateway.add":        registry.KeyPrefix,
+	"gateway.revoke":     registry.KeyPrefix,
 	"hold.add":           holdKeys,
 	"hold.release":       holdKeys,
 	"retention.set":      retentionKeys,
@@ -102,6 +105,8 @@ func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) 
 		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
 	case retentionKeys, upload.GroupKeyPrefix:
 		event.Cameras, event.Detail = []pendingCamera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
+	case registry.KeyPrefix:
+		event.Detail = name
 	case userKeys, tokenKeys:
 		event.Detail = name
 		if user, err := (control.Codec[auth.User]{Version: 1}).Decode(op.Value); err == nil { // A token has the same Account.

@@ -24,6 +24,7 @@ import (
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
@@ -67,6 +68,7 @@ type Config struct {
 	Recording *recording.Service
 	Upload    *upload.Service
 	Directory *directory.Directory
+	Gateways  *registry.Service
 	// ListShortages returns the scopes in which uploads are limited.
 	ListShortages func() []controller.Shortage
 	Live          LiveHandler

@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/preauth"
 )
 
@@ -37,6 +38,8 @@ type call struct {
 	query     queryParser
 	source    netip.Addr
 	principal auth.Principal
+	// gateway replaces principal on a route of gatewayRole.
+	gateway registry.Gateway
 	// hasAuditedChange is set by auditChange, so that the response waits for the audit log.
 	hasAuditedChange bool
 	// deniedCamera is a camera outside the caller's groups that the request named.
@@ -92,7 +95,11 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 	if c.query, err = parseQuery(c.request.URL.RawQuery); err != nil {
 		return err
 	}
-	if route.role != anonymous {
+	if route.role == gatewayRole {
+		if err := c.authenticateGateway(); err != nil {
+			return err
+		}
+	} else if route.role != anonymous {
 		if c.principal, err = s.authenticateCall(c); err != nil {
 			return err
 		}
@@ -121,7 +128,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 	if err != nil {
 		return err
 	}
-	if route.role != anonymous {
+	if route.role != anonymous && route.role != gatewayRole {
 		// Access may have been withdrawn while the body arrived.
 		if c.principal, err = s.refreshPrincipal(c.principal); err != nil {
 			return err

@@ -23,6 +23,7 @@ var (
 	shouldUpdate         = flag.Bool("update", false, "rewrite the parts of docs/openapi.yaml that follow from the routes")
 	pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 	scalarSchemas        = map[reflect.Type]object{
+		reflect.TypeFor[[]byte]():             {"type": "string", "format": "byte"},
 		reflect.TypeFor[client.Timestamp]():   {"type": "string", "format": "date-time"},
 		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": directory.CameraStates},
 		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": alarmKinds},

@@ -60,6 +60,15 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/{id}/approve-footage", supervisor,
 			commitAs("footage.approve", serveJSON(s.approveFootage, "reviewed_until"))},
 
+		{"POST /api/v1/gateway-cameras", administrator, commitAs("camera.add", exchangeJSON(s.addGatewayCamera))},
+		{"PATCH /api/v1/cameras/{id}/source", administrator, commitAs("camera.update", exchangeJSON(s.updateSource))},
+		{"GET /api/v1/gateways", administrator, serveJSON(s.listGateways)},
+		{"POST /api/v1/gateways", administrator, commitAs("gateway.add", exchangeJSON(s.addGateway))},
+		{"DELETE /api/v1/gateways/{gateway}", administrator, commitAs("gateway.revoke", serveJSON(s.revokeGateway))},
+		{"POST /api/v1/gateway/enrolment", anonymous, exchangeJSON(s.enrolGateway)},
+		{"POST /api/v1/gateway/reports", gatewayRole, exchangeJSON(s.reportGateway)},
+		{"POST /api/v1/gateway/claims", gatewayRole, exchangeJSON(s.claimCamera)},
+
 		{"GET /api/v1/live", viewer, serveStream("", s.serveViewer)},
 		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end", "track", "tracks")},
 		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage,

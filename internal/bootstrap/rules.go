@@ -38,6 +38,7 @@ var restoreRules = map[string]restoreRule{
 	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
 	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera, adoptLostEdits: fleet.AdoptLostEdits},
+	"gateways/":            {merge: control.KeepLaterChange},
 	"index/":               {merge: control.KeepLaterChange},
 	"ownership/": {
 		advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned, adoptLostEdits: record.AdoptLostEdits,

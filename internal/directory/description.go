@@ -156,6 +156,9 @@ func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) 
 	}
 	d.describeUploads(&description, status)
 	owned, _ := d.config.LookupRecord(camera.ID)
+	description.Gateway = describeGatewaySource(camera.Source, owned)
+	// Until a session's details arrive, the delay is not known either.
+	description.SourceDelayUnknown = camera.Source != nil && (status.Agent.Details == nil || status.Agent.Details.IsDelayUnknown)
 	description.State, description.AwaitingKey = d.classifyCamera(camera.ID, observed, owned, shared)
 	if owned != nil {
 		description.Withheld = owned.Withheld

@@ -52,6 +52,7 @@ func (n *node) buildAPI() error {
 		Recording:          n.recording,
 		Upload:             n.upload,
 		Directory:          n.directory,
+		Gateways:           n.buildGateways(),
 		ListShortages:      n.shortage.ListShortages,
 		Console:            web.Files,
 		Logger:             n.logger,

@@ -92,6 +92,8 @@ type AgentDetails struct {
 	OrphanedBacklogs []OrphanedBacklog `cbor:"6,keyasint,omitempty"`
 	// AudioError is why the recorded sound is wrong.
 	AudioError string `cbor:"7,keyasint,omitempty"`
+	// IsDelayUnknown says that nothing bounds the delay between the camera and this agent, which runs in a gateway.
+	IsDelayUnknown bool `cbor:"8,keyasint,omitempty"`
 }
 
 // OrphanedBacklog is a backlog that no agent uploads.

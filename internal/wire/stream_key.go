@@ -33,10 +33,12 @@ func NewStreamKey(camera media.CameraID, cluster PublicKey, addresses []string) 
 }
 
 // Encode returns the pasteable form of k: a prefix, then base64url of CBOR and its CRC-32.
-func (k StreamKey) Encode() string {
-	body := encodeCBOR(k)
+func (k StreamKey) Encode() string { return encodePasteable(streamKeyPrefix, k) }
+
+func encodePasteable(prefix string, value any) string {
+	body := encodeCBOR(value)
 	body = binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
-	return streamKeyPrefix + base64.RawURLEncoding.EncodeToString(body)
+	return prefix + base64.RawURLEncoding.EncodeToString(body)
 }
 
 // LogValue keeps the private key out of structured logs.
@@ -47,24 +49,32 @@ func (k StreamKey) LogValue() slog.Value {
 // ParseStreamKey decodes the result of Encode. It ignores the white space, line breaks, quotation
 // marks and byte order mark that editors and mail programs add. Its errors never quote text.
 func ParseStreamKey(text string) (StreamKey, error) {
-	text = strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'")
-	encoded, hasPrefix := strings.CutPrefix(text, streamKeyPrefix)
-	if !hasPrefix && strings.Contains(text, streamKeyPrefix) {
+	if text = trimPasted(text); strings.Index(text, streamKeyPrefix) > 0 {
 		return StreamKey{}, errors.New("parse stream key: other text precedes the key; from a CSV file of keys, copy only this camera's stream_key value")
 	}
+	return parsePasteable[StreamKey]("stream key", streamKeyPrefix, text)
+}
+
+func trimPasted(text string) string {
+	return strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'")
+}
+
+// parsePasteable decodes the result of encodePasteable. Its errors name the value as description.
+func parsePasteable[T any](description, prefix, text string) (T, error) {
+	var value, zero T
+	encoded, hasPrefix := strings.CutPrefix(text, prefix)
 	if !hasPrefix {
-		return StreamKey{}, fmt.Errorf("parse stream key: text does not start with %q", streamKeyPrefix)
+		return zero, fmt.Errorf("parse %s: text does not start with %q", description, prefix)
 	}
 	body, err := base64.RawURLEncoding.DecodeString(encoded)
 	size := len(body) - crc32.Size
 	if err != nil || size < 0 || crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(body[size:]) {
-		return StreamKey{}, errors.New("parse stream key: checksum mismatch; the key is truncated or mistyped")
+		return zero, fmt.Errorf("parse %s: checksum mismatch; the text is truncated or mistyped", description)
 	}
-	var key StreamKey
-	if err := cbor.Unmarshal(body[:size], &key); err != nil {
-		return StreamKey{}, fmt.Errorf("parse stream key: %w", err)
+	if err := cbor.Unmarshal(body[:size], &value); err != nil {
+		return zero, fmt.Errorf("parse %s: %w", description, err)
 	}
-	return key, nil
+	return value, nil
 }
 
 // DescribeCamera returns the text by which a spool records its camera. A rotation does not change it.

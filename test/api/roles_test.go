@@ -95,6 +95,15 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/move", ` {"cameras":[1],"group":"patrol"}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
+	{"POST /api/v1/gateway-cameras", ` {"name":"Pulled","url":"rtsp://192.0.2.1/"}`, administrator, 200, 403},
+	{"PATCH /api/v1/cameras/{id}/source", ` {"remove_position":true}`, administrator, 409, 404}, // It has its own agent.
+	{"GET /api/v1/gateways", "", administrator, 200, 200},
+	{"POST /api/v1/gateways", ` {"name":"target"}`, administrator, 200, 403},
+	{"DELETE /api/v1/gateways/{gateway}", "", administrator, 200, 403},
+	// No account may call the routes of gateways.
+	{"POST /api/v1/gateway/enrolment", ` {"name":"target","secret":"a","credential_digest":"` + strings.Repeat("A", 43) + `="}`, anonymous, 401, 401},
+	{"POST /api/v1/gateway/reports", " {}", anonymous, 401, 401},
+	{"POST /api/v1/gateway/claims", " {}", anonymous, 401, 401},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", `?confirm_deletion=true {"retention_s":86400}`, administrator, 204, 404},
 	{"PUT /api/v1/groups/{group}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
@@ -159,7 +168,7 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		alert, err := f.admin.AddEvent(t.Context(), 1, client.NewEvent{Kind: client.EventAlert})
 		require.NoError(t, err)
 		values := strings.NewReplacer("{event}", alert.ID,
-			"{id}", "1", "{hold}", hold.ID, "{request}", "0", "{group}", "patrol", "{account}", "target", "{profile}", "heap",
+			"{id}", "1", "{hold}", hold.ID, "{request}", "0", "{group}", "patrol", "{account}", "target", "{gateway}", "target", "{profile}", "heap",
 			"{node}", f.Nodes()[2].Name, "PASSWORD", testPassword, "PERIOD", "start="+period.Start.String()+"&end="+period.End.String())
 
 		for _, route := range routeCases {

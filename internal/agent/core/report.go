@@ -23,6 +23,7 @@ type report struct {
 	position         Sample
 	sourceErrors     [media.TrackCount]string
 	orphanedBacklogs []wire.OrphanedBacklog
+	isDelayUnknown   bool
 	usage            [wire.MaxPaths]wire.ModemUsage
 	// usageResetCount is added to the run's ID, under which the cluster keeps the counters of usage.
 	usageResetCount media.RunID
@@ -88,6 +89,13 @@ func (c *Core) SetOrphanedBacklogs(backlogs []wire.OrphanedBacklog) {
 	}
 }
 
+// SetDelayUnknown sets wire.AgentDetails.IsDelayUnknown.
+func (c *Core) SetDelayUnknown(isUnknown bool) {
+	if c.report.isDelayUnknown != isUnknown {
+		c.report.isDelayUnknown, c.report.statusCount = isUnknown, 0
+	}
+}
+
 func (c *Core) buildFix() *wire.Fix {
 	position := &c.report.position
 	if position.Payload == nil || !c.clock.isMeasured {
@@ -109,5 +117,6 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 		Run:              c.run + c.report.usageResetCount,
 		Usage:            usage,
 		OrphanedBacklogs: c.report.orphanedBacklogs,
+		IsDelayUnknown:   c.report.isDelayUnknown,
 	}
 }

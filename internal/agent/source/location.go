@@ -30,6 +30,9 @@ var (
 
 // resolveLocation returns the reader for config.Location. With an error, only its name is valid.
 func resolveLocation(config Config) (resolved reader, err error) {
+	if config.Input != nil {
+		return reader{name: config.Input.name, read: config.Input.read}, nil
+	}
 	if config.Location == "-" {
 		if config.Loop {
 			err = errors.New("only a file can be looped")

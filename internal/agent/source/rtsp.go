@@ -52,7 +52,7 @@ func newRTSPReader(location *url.URL) (reader, error) {
 			if errors.Is(err, errAudioSetup) {
 				err = newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address, false)
 			}
-			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil {
+			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil || s.config.CheckAddress != nil {
 				return err
 			}
 			firstError = cmp.Or(firstError, err)
@@ -78,7 +78,7 @@ type rtspSession struct {
 }
 
 func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, filter replyFilter, s *stream) *rtspSession {
-	control := &rtspControl{tlsConfig: tlsConfig, authenticator: digestAuthenticator{user: address.User}}
+	control := &rtspControl{tlsConfig: tlsConfig, authenticator: digestAuthenticator{user: address.User}, checkAddress: s.config.CheckAddress}
 	udp := &rtspUDP{control: control, isMulticast: protocol == gortsplib.ProtocolUDPMulticast}
 	if udp.isMulticast {
 		protocol = gortsplib.ProtocolUDP

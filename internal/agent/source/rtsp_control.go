@@ -7,8 +7,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/conn"
@@ -19,6 +21,7 @@ import (
 type rtspControl struct {
 	tlsConfig     *tls.Config
 	authenticator digestAuthenticator
+	checkAddress  func(netip.Addr) error
 	connection    *rtspConnection
 	dialCount     int
 	// method is that of the latest request.
@@ -33,7 +36,7 @@ func (c *rtspControl) dialCamera(ctx context.Context, network, address string, u
 	if c.dialCount++; c.dialCount > 1+maxRedirects {
 		return nil, trustedError{fmt.Errorf("the camera redirected more than %d times", maxRedirects)}
 	}
-	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	connection, err := (&net.Dialer{Control: c.checkSocket}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +47,21 @@ func (c *rtspControl) dialCamera(ctx context.Context, network, address string, u
 	}
 	c.connection = &rtspConnection{Conn: connection, reader: bufio.NewReader(connection)}
 	return c.connection, nil
+}
+
+// checkSocket sees the IP address after its lookup, so a name cannot lead past checkAddress.
+func (c *rtspControl) checkSocket(_, address string, _ syscall.RawConn) error {
+	if c.checkAddress == nil {
+		return nil
+	}
+	target, err := netip.ParseAddrPort(address)
+	if err == nil {
+		err = c.checkAddress(target.Addr().Unmap())
+	}
+	if err != nil {
+		return trustedError{err}
+	}
+	return nil
 }
 
 // prepareRequest is called before each request is sent.

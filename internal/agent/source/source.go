@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,11 @@ type Config struct {
 	// MPEG-TS on Stdin.
 	Location string
 	Stdin    io.Reader
+	// Input, if set, replaces Location.
+	Input *Input
+	// CheckAddress, if set, may refuse each address to which an RTSP source connects, also after a redirect. The source then uses
+	// only TCP, because a camera chooses the addresses of UDP and multicast.
+	CheckAddress func(netip.Addr) error
 	// Loop repeats a file for ever.
 	Loop bool
 	// NoAudio leaves the source's audio unread.

@@ -74,7 +74,7 @@ func (c *camera) decideAttempt(a *attempt) {
 	c.entry.agentEpoch = hello.HighestEpoch
 	format, hasCommonFormat := hello.SelectFormat()
 	switch {
-	case record.PublicKey != a.handshake.PublicKey:
+	case record.GetSessionKey() != a.handshake.PublicKey:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case record.Revoked:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})

@@ -68,7 +68,7 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 		r.KeyRevision = r.Revision
 		r.SharedKeyRotatedAt = min(r.GetSharedKeyEnd(), now)
 		r.FormerSpool = cmp.Or(r.EnrolledSpool, r.FormerSpool)
-		r.EnrolledSpool, r.ProvisionalSpools, r.HasReplacedSpool = 0, nil, false
+		r.EnrolledSpool, r.ProvisionalSpools, r.HasReplacedSpool, r.Delegation = 0, nil, false, nil
 		r.clearMembers()
 		return true, nil
 	}

@@ -54,6 +54,9 @@ type Record struct {
 	// SharedKeyRotatedAt is the RotatedAt that ended the last key that several spools used, or whose device was replaced.
 	SharedKeyRotatedAt media.Timestamp `json:"shared_key_rotated_at,omitzero"`
 
+	// Delegation is set once a gateway has claimed the camera with the secret whose digest is PublicKey.
+	Delegation *Delegation `json:"delegation,omitempty"`
+
 	// KeyRevision and ApprovalRevision are the revisions of the record before the last Revoke or
 	// RotateKey, and the last ApproveSpool. They order those edits across a restore. RevokeAfterResume
 	// raises KeyRevision to the last resume marker.

@@ -95,7 +95,7 @@ func NewRecovered(camera media.CameraID, publicKey wire.PublicKey, highestStored
 
 // skipEpochs passes the epochs that a cluster can have used in the given time. Any subcluster may have served them.
 func (r *Record) skipEpochs(age time.Duration) {
-	r.HasUnknownFootage = true
+	r.HasUnknownFootage, r.Delegation = true, nil // Its gateways may have been revoked since.
 	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
 	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
 	r.skipToEpoch(r.GetEndEpoch() + media.Epoch(min(skipped, int64(media.MaxEpoch-min(r.Epoch, media.MaxEpoch))/2)))

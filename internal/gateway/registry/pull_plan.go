@@ -1,0 +1,78 @@
+package registry
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// A gateway takes its share of the pulled cameras from the others between returnDelay and twice that after its start,
+// so one that keeps failing moves none.
+const returnDelay = 30 * time.Second
+
+// pullPlan decides which gateways pull a camera. Each node that has the same presences gives the same answer.
+type pullPlan struct {
+	online []onlineGateway
+}
+
+type onlineGateway struct {
+	id      record.GatewayID
+	uptime  time.Duration
+	refused map[media.CameraID]bool
+}
+
+func newPullPlan(presences map[record.GatewayID]presence) (plan pullPlan) {
+	for id, known := range presences {
+		if known.isOnline() {
+			gateway := onlineGateway{id, known.Uptime, map[media.CameraID]bool{}}
+			for _, camera := range known.Report.RefusedCameras {
+				gateway.refused[camera] = true
+			}
+			plan.online = append(plan.online, gateway)
+		}
+	}
+	return plan
+}
+
+// computeRank is the weight of rendezvous hashing, so the loss of a gateway moves only its own cameras.
+func computeRank(camera media.CameraID, gateway record.GatewayID) uint64 {
+	var input [12]byte
+	binary.BigEndian.PutUint32(input[:], uint32(camera))
+	binary.BigEndian.PutUint64(input[4:], uint64(gateway))
+	return xxhash.Sum64(input[:])
+}
+
+// decidePull reports whether asker pulls camera, and whether another gateway that is online holds it. A holder goes on
+// pulling while its successor connects.
+func (p pullPlan) decidePull(camera media.CameraID, holder, asker record.GatewayID) (shouldPull, hasOtherHolder bool) {
+	ranked := slices.SortedFunc(slices.Values(p.online), func(a, b onlineGateway) int {
+		return cmp.Compare(computeRank(camera, b.id), computeRank(camera, a.id))
+	})
+	findGateway := func(id record.GatewayID) int {
+		return slices.IndexFunc(ranked, func(gateway onlineGateway) bool { return gateway.id == id })
+	}
+	holderIndex, askerIndex := findGateway(holder), findGateway(asker)
+	switch {
+	case holder == asker:
+		return true, false
+	case askerIndex < 0:
+		return false, false
+	case holderIndex < 0 && holder != 0 && ranked[askerIndex].uptime < offlineTimeout:
+		return false, false // After an outage of the nodes, the holder may be about to report too.
+	}
+	isHolderWorking := holderIndex >= 0 && !ranked[holderIndex].refused[camera]
+	minUptime := returnDelay + time.Duration(computeRank(camera, 0)%uint64(returnDelay))
+	preferred := slices.IndexFunc(ranked, func(gateway onlineGateway) bool {
+		return !gateway.refused[camera] && (!isHolderWorking || gateway.id == holder || gateway.uptime >= minUptime)
+	})
+	if preferred < 0 && holderIndex < 0 { // Some gateway must report the camera's error.
+		preferred = 0
+	}
+	return preferred == askerIndex, holderIndex >= 0
+}

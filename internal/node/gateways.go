@@ -1,0 +1,24 @@
+package node
+
+import (
+	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/gateway/registry"
+)
+
+func (n *node) buildGateways() *registry.Service {
+	gateways := registry.New(registry.Config{
+		Store:         n.cluster.Store(),
+		Fleet:         n.fleet,
+		Ownership:     n.ownership,
+		Index:         n.index,
+		ListAddresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+		AuthorityPEM:  n.cluster.GetAuthorityPEM(),
+		ClusterKey:    n.getClusterKey().Public(),
+		SigningKey:    n.cluster.Secrets().SignInKey,
+		Now:           n.readClusterTime,
+		Logger:        n.logger,
+	})
+	n.addCleanup(gateways.Close)
+	n.addComponent("gateway revocations", gateways.Run)
+	return gateways
+}
