@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,12 +35,12 @@ func startClaimedCluster(t *testing.T, nodeCount, cameraCount int) *Simulation {
 }
 
 func (s *Simulation) findUnservedCamera() error {
-	isServing := func(member mesh.Member) bool {
-		return member.Node != 0 && s.getNode(member.Node).isRunning() && s.getNode(member.Node).process.self == member
+	isLost := func(member mesh.Member) bool {
+		return !s.getNode(member.Node).isRunning() || s.getNode(member.Node).process.self != member
 	}
 	for _, current := range s.control.records {
-		if !isServing(current.Owner) || !isServing(current.Replica) {
-			return fmt.Errorf("camera %d has pair %v", current.Camera, current.Configuration)
+		if !current.IsAssigned() || slices.ContainsFunc(current.ListMembers(), isLost) {
+			return fmt.Errorf("camera %d has %v", current.Camera, current.Configuration)
 		}
 	}
 	return nil
