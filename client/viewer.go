@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"example.com/fieldcam/internal/api/live/protocol"
 )
@@ -16,20 +17,24 @@ type ViewerConfig struct {
 	Tracks []Track
 }
 
-// Viewer receives live frames over one connection. When its node fails, it moves to another and
-// resumes each subscription after the last frame. It is safe for concurrent use.
+// Viewer receives live frames over one connection. It keeps a second, idle one to another failure domain,
+// moves there when its node fails, and resumes each subscription after the last frame. It is safe for concurrent use.
 type Viewer struct {
 	client *Client
 	config ViewerConfig
 	cancel context.CancelFunc
 	group  sync.WaitGroup
+	// standby is the idle connection, or nil. Whoever removes it from here must close it.
+	standby atomic.Pointer[viewerConnection]
 
 	mutex sync.Mutex
 	// connection is nil while there is none.
 	connection *viewerConnection
 	connectErr error
 	// addresses are in the order in which to try them.
-	addresses          []string
+	addresses []string
+	// hasTarget says that the first of them is to be tried before the standby connection.
+	hasTarget          bool
 	subscriptions      map[uint32]*Subscription
 	lastSubscriptionID uint32
 	// epochs holds the highest epoch received of each camera. It outlasts subscriptions.

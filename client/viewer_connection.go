@@ -37,6 +37,13 @@ type viewerConnection struct {
 	// waitingSince is when the reader began to wait for bytes, as a time.Duration since clockOrigin.
 	// It is zero while the reader is busy, so that a slow callback is not taken for a silent node.
 	waitingSince atomic.Int64
+	// lastFrameAt and confirmedAt are on the same scale. confirmed receives a value when the node confirms that it stands by.
+	lastFrameAt, confirmedAt atomic.Int64
+	confirmed                chan struct{}
+	// node is the latest protocol.NoticeNode, or nil.
+	node atomic.Pointer[protocol.Notice]
+	// primary is the connection for which this one stands by, or nil.
+	primary atomic.Pointer[viewerConnection]
 
 	// Only the reader uses these fields.
 	message io.Reader
@@ -61,6 +68,7 @@ func (v *Viewer) dialNode(ctx context.Context, address string) (*viewerConnectio
 	return &viewerConnection{
 		viewer: v, address: address, conn: conn,
 		ended: make(chan struct{}), redirected: make(chan struct{}, 1), lacksQuorum: make(chan struct{}, 1),
+		confirmed: make(chan struct{}, 1),
 	}, nil
 }
 
@@ -106,8 +114,9 @@ func (c *viewerConnection) Read(buffer []byte) (byteCount int, err error) {
 func (c *viewerConnection) readRecords() {
 	defer close(c.ended)
 	defer c.close()
-	err := protocol.ReadRecords(c, c.handleRecord)
-	c.viewer.setConnectError(fmt.Errorf("connection to %s ended: %w", c.address, err))
+	if err := protocol.ReadRecords(c, c.handleRecord); c.primary.Load() == nil {
+		c.viewer.setConnectError(fmt.Errorf("connection to %s ended: %w", c.address, err))
+	}
 }
 
 func (c *viewerConnection) handleRecord(recordType protocol.RecordType, body []byte) error {
@@ -121,6 +130,7 @@ func (c *viewerConnection) handleRecord(recordType protocol.RecordType, body []b
 			Frame: received.Frame, Epoch: received.Epoch, Gap: received.Gap,
 			EarliestCapture: clockOrigin.Add(time.Duration(received.EarliestCapture) * time.Microsecond),
 		}
+		c.lastFrameAt.Store(int64(time.Since(clockOrigin)))
 		c.viewer.deliverFrame(received.Subscription, &c.frame)
 	case protocol.RecordNotice:
 		var notice protocol.Notice
@@ -135,6 +145,13 @@ func (c *viewerConnection) handleRecord(recordType protocol.RecordType, body []b
 }
 
 func (c *viewerConnection) handleNotice(notice protocol.Notice) {
+	if notice.Type == protocol.NoticeNode {
+		c.node.Store(new(notice))
+	}
+	if primary := c.primary.Load(); primary != nil {
+		c.handleStandbyNotice(primary, &notice)
+		return
+	}
 	v := c.viewer
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -143,6 +160,9 @@ func (c *viewerConnection) handleNotice(notice protocol.Notice) {
 	case notice.Type == protocol.NoticeAddresses:
 		v.learnAddresses(notice.Addresses)
 	case notice.Type == protocol.NoticeRedirect:
+		if len(notice.Addresses) > 0 {
+			v.setTarget(notice.Addresses[0])
+		}
 		wait.Notify(c.redirected)
 	case notice.Type == protocol.NoticeNoQuorum:
 		wait.Notify(c.lacksQuorum)

@@ -28,19 +28,22 @@ const (
 func (v *Viewer) maintainConnection(ctx context.Context) {
 	var current *viewerConnection
 	var isSilent bool
+	stopStandby := func() {}
 	for ctx.Err() == nil {
-		next := v.raceConnections(ctx, func() bool { return isSilent && current.isResponsive() })
+		next := v.raceConnections(ctx, current, func() bool { return isSilent && current.isResponsive() })
 		if next != nil {
+			stopStandby()
 			v.replaceConnection(current, next)
 			current = next
 			v.group.Go(func() { next.searchQuorum(ctx) })
+			stopStandby = v.startStandby(ctx, next)
 		}
 		if current != nil {
 			isSilent = current.waitForFailure(ctx)
 			v.demoteAddress(current.address)
 		}
 	}
-	if current != nil {
+	if stopStandby(); current != nil {
 		current.close()
 	}
 }
@@ -55,12 +58,18 @@ func (v *Viewer) replaceConnection(previous, next *viewerConnection) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.connection, v.connectErr = next, nil
+	v.connection, v.connectErr, v.hasTarget = next, nil, false
+	wasStandby := next.primary.Swap(nil) != nil
+	if wasStandby {
+		next.sendRequest(protocol.Request{Type: protocol.RequestStandby})
+	}
 	// The order decides which feeds keep the main video on a slow connection.
 	for _, id := range slices.Sorted(maps.Keys(v.subscriptions)) {
 		v.sendSubscribe(v.subscriptions[id])
 	}
-	v.group.Go(next.readRecords)
+	if !wasStandby {
+		v.group.Go(next.readRecords)
+	}
 }
 
 // searchQuorum redirects the connection once its node has no quorum and another node has one.
@@ -72,7 +81,9 @@ func (c *viewerConnection) searchQuorum(ctx context.Context) {
 		case <-c.lacksQuorum:
 		}
 		if address := v.client.findNodeWithQuorum(ctx, v.getAddresses()); address != "" && address != c.address {
-			v.promoteAddress(address)
+			v.mutex.Lock()
+			v.setTarget(address)
+			v.mutex.Unlock()
 			wait.Notify(c.redirected)
 		}
 	}
@@ -110,18 +121,26 @@ func (c *viewerConnection) isResponsive() bool {
 	}
 }
 
-// raceConnections starts staggered attempts on the addresses in turn and returns the first that
-// succeeds. It returns nil when ctx ends or hasRecovered reports that none is needed any more.
-func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) *viewerConnection {
+// raceConnections starts staggered attempts, on the standby connection and then on the addresses in turn, and returns
+// the first that succeeds. It returns nil when ctx ends or hasRecovered reports that none is needed any more.
+func (v *Viewer) raceConnections(ctx context.Context, current *viewerConnection, hasRecovered func() bool) *viewerConnection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addresses := v.getAddresses()
+	v.mutex.Lock()
+	addresses, standby := v.addresses, v.standby.Load()
+	if v.hasTarget {
+		standby = nil
+	}
+	v.mutex.Unlock()
 	results := make(chan *viewerConnection)
 	attemptCount, delay := 0, attemptDelay
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
+	if standby != nil {
+		v.group.Go(func() { standby.confirmStandby(ctx, current, results) })
+	}
 	// Timers of zero duration would abort the race detector under synctest: https://go.dev/issue/78156.
-	for isAttemptDue := true; !hasRecovered(); {
+	for isAttemptDue := standby == nil; !hasRecovered(); {
 		if isAttemptDue {
 			index := attemptCount % len(addresses)
 			v.group.Go(func() { v.attemptConnection(ctx, addresses[index], results) })
@@ -135,6 +154,12 @@ func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) 
 		case <-timer.C:
 			isAttemptDue = true
 		case connection := <-results:
+			if connection != nil && connection == standby {
+				if !hasRecovered() && v.standby.CompareAndSwap(standby, nil) {
+					return standby
+				}
+				connection = nil
+			}
 			switch {
 			case connection != nil && hasRecovered():
 				connection.close()
@@ -177,11 +202,11 @@ func (v *Viewer) getAddresses() []string {
 	return v.addresses
 }
 
-// promoteAddress makes address the first to be tried.
-func (v *Viewer) promoteAddress(address string) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.addresses = slices.Concat([]string{address}, v.listOtherAddresses(address))
+// setTarget makes address, if it is valid, the first to be tried. It requires the mutex.
+func (v *Viewer) setTarget(address string) {
+	if baseURL, err := parseBaseURL(address); err == nil {
+		v.addresses, v.hasTarget = slices.Concat([]string{baseURL}, v.listOtherAddresses(baseURL)), true
+	}
 }
 
 // demoteAddress makes address the last to be tried.

@@ -121,6 +121,7 @@ func (s *Subscription) newRequest(requestType protocol.RequestType) protocol.Req
 		Tracks:         tracks,
 		Codecs:         s.viewer.client.listVideoCodecs(),
 		DecoderLimited: s.isDecoderLimited,
+		FollowsMoves:   true,
 		OnLowRate:      s.playout.Newest().Track == TrackLowVideo,
 	}
 }

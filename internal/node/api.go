@@ -5,7 +5,6 @@ import (
 	"net"
 
 	"example.com/fieldcam/internal/api"
-	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/ingest"
@@ -57,16 +56,7 @@ func (n *node) buildAPI() error {
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,
-		Live: live.NewHandler(live.Config{
-			Hub:            n.hub,
-			Loop:           n.loop,
-			AttachSocket:   live.AttachSocket,
-			Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
-			LacksQuorum:    n.lacksQuorum,
-			MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
-			Logger:         n.logger,
-			Registerer:     n.registry,
-		}),
+		Live:               n.buildLive(),
 	})
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
@@ -60,6 +61,7 @@ type node struct {
 	index     *index.Service
 	store     *store.Store
 	hub       *fanout.Hub
+	live      *live.Handler
 	ownership *ownership.Service
 	ingest    *ingest.Service
 	shortage  *shortage.Service

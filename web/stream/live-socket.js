@@ -1,6 +1,6 @@
 import { raceAddresses, sleep } from "../lib/async.js";
-import { readClock } from "../lib/clock.js";
 import { API_PREFIX, getAddresses, getToken, lacksQuorum, preferAddress } from "../lib/request.js";
+import { sendRequest, StandbySocket } from "./standby-socket.js";
 
 /** @typedef {{path: string, protocol: string, silenceTimeoutMs: number}} SocketOptions */
 
@@ -10,6 +10,8 @@ const CHECK_INTERVAL_MS = 50;
 const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: 3000 };
 const MIN_RETRY_DELAY_MS = 100;
 const MAX_RETRY_DELAY_MS = 2000;
+/** Stands for the standby socket in a list of addresses. */
+const STANDBY_ADDRESS = "standby";
 
 /**
  * A WebSocket to whichever node works. A suspect socket stays in use until another is open, and
@@ -22,19 +24,29 @@ export class LiveSocket {
   #lastMessageAt = -Infinity;
   #isRedirected = false;
   #isSearchingQuorum = false;
-  /** A node with a quorum that the next connection tries first, or empty. */
-  #quorumAddress = "";
+  /** The node that the next connection tries first, or empty. */
+  #targetAddress = "";
+  #endCheckInterval = () => {};
+  /** @type {StandbySocket | undefined} */
+  #standby;
   #listener;
   #options;
 
   /**
-   * @param {{onOpen: () => void, onMessage: (message: any) => void}} listener A message is a Uint8Array or a string.
+   * @param {{onOpen: (standby?: import("./standby-socket.js").Connection) => void, onMessage: (message: any) => void, onPrimaryLate?: () => void}} listener
+   *   A message is a Uint8Array or a string. With onPrimaryLate there is a standby socket, and onOpen gets its state when it takes over.
    * @param {SocketOptions} [options]
    */
   constructor(listener, options = VIDEO_OPTIONS) {
     this.#listener = listener;
     this.#options = options;
+    if (listener.onPrimaryLate) this.#standby = new StandbySocket((address, signal) => openSocket(address, options, signal), listener.onPrimaryLate);
     this.#maintainConnection();
+  }
+
+  /** @param {import("./standby-socket.js").NodeNotice} notice */
+  setNode(notice) {
+    this.#standby?.setPrimary(notice);
   }
 
   /**
@@ -42,7 +54,7 @@ export class LiveSocket {
    * @param {object} request
    */
   sendRequest(request) {
-    this.sendText(JSON.stringify({ ...request, clock_us: Math.floor(readClock() * 1000) }));
+    if (this.#socket) sendRequest(this.#socket, request);
   }
 
   /** @param {string} text */
@@ -50,9 +62,14 @@ export class LiveSocket {
     if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(text);
   }
 
-  /** Moves to another node as soon as one accepts a connection. */
-  changeNode() {
+  /**
+   * Moves to another node as soon as one accepts a connection.
+   * @param {string} [targetAddress] The node to try first.
+   */
+  changeNode(targetAddress) {
+    this.#targetAddress = targetAddress ?? this.#targetAddress;
     this.#isRedirected = true;
+    this.#endCheckInterval();
   }
 
   /** Moves to a node with a quorum, if one answers. */
@@ -79,8 +96,7 @@ export class LiveSocket {
     const found = await raceAddresses(addresses, probe, CONNECT_OPTIONS).catch(() => undefined);
     this.#isSearchingQuorum = false;
     if (!found || found.address === this.#address || socket !== this.#socket) return;
-    this.#quorumAddress = found.address;
-    this.changeNode();
+    this.changeNode(found.address);
   }
 
   #isHealthy() {
@@ -91,18 +107,31 @@ export class LiveSocket {
   async #maintainConnection() {
     for (let retryDelayMs = MIN_RETRY_DELAY_MS; ;) {
       try {
-        if (!this.#isHealthy()) {
-          const { address, result: socket } = await raceAddresses(this.#orderAddresses(),
-            (candidate, signal) => openSocket(candidate, this.#options, signal), CONNECT_OPTIONS);
-          if (this.#isHealthy()) socket.close();
-          else this.#replaceSocket(address, socket);
-        }
+        if (!this.#isHealthy()) await this.#raceSockets();
         retryDelayMs = MIN_RETRY_DELAY_MS;
-        await sleep(CHECK_INTERVAL_MS);
+        await new Promise((resolve) => {
+          this.#endCheckInterval = () => resolve(undefined);
+          setTimeout(resolve, CHECK_INTERVAL_MS);
+        });
       } catch {
         await sleep(retryDelayMs);
         retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
       }
+    }
+  }
+
+  /** Tries the standby socket first, unless another node has been named. */
+  async #raceSockets() {
+    const standby = this.#standby?.isOpen && !this.#targetAddress ? this.#standby : undefined;
+    const { address, result: socket } = await raceAddresses([...(standby ? [STANDBY_ADDRESS] : []), ...this.#orderAddresses()],
+      (candidate, signal) => (standby && candidate === STANDBY_ADDRESS ? standby.confirmNode(signal) : openSocket(candidate, this.#options, signal)),
+      CONNECT_OPTIONS);
+    if (address !== STANDBY_ADDRESS) {
+      if (this.#isHealthy()) socket.close();
+      else this.#replaceSocket(address, socket);
+    } else if (!this.#isHealthy()) {
+      const connection = standby?.releaseConnection();
+      if (connection) this.#replaceSocket(connection.address, connection.socket, connection);
     }
   }
 
@@ -111,20 +140,22 @@ export class LiveSocket {
     if (!this.#address) return getAddresses();
     const others = getAddresses().filter((address) => address !== this.#address);
     const startIndex = Math.floor(Math.random() * others.length);
-    const ordered = [this.#quorumAddress, ...others.slice(startIndex), ...others.slice(0, startIndex), this.#address];
+    const ordered = [this.#targetAddress, ...others.slice(startIndex), ...others.slice(0, startIndex), this.#address];
     return [...new Set(ordered.filter(Boolean))];
   }
 
   /**
    * @param {string} address
    * @param {WebSocket} socket
+   * @param {import("./standby-socket.js").Connection} [standby]
    */
-  #replaceSocket(address, socket) {
+  #replaceSocket(address, socket, standby) {
     this.#socket?.close();
     this.#socket = socket;
     this.#address = address;
     this.#isRedirected = false;
-    this.#quorumAddress = "";
+    this.#targetAddress = "";
+    this.#standby?.setPrimary(standby?.node);
     this.#lastMessageAt = performance.now();
     preferAddress(address);
     socket.onmessage = (event) => {
@@ -136,7 +167,7 @@ export class LiveSocket {
         throw error;
       }
     };
-    this.#listener.onOpen();
+    this.#listener.onOpen(standby);
   }
 }
 

@@ -3,10 +3,9 @@ import { learnAddresses } from "../lib/request.js";
 import { DECODABLE_CODECS } from "../player/codecs.js";
 import { LiveSocket } from "./live-socket.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
+import { RECENT_MS, RECORD_ACK_REQUEST, RECORD_NOTICE } from "./standby-socket.js";
 
 const RECORD_FRAME = 1;
-const RECORD_NOTICE = 2;
-const RECORD_ACK_REQUEST = 3;
 const ENVELOPE_SIZE = 24;
 const SERIES_SHIFT = 62n;
 const SERIES_COUNT = 4;
@@ -36,10 +35,14 @@ export class LiveViewer {
   /** @type {Map<number, number>} The highest epoch received of each camera. */
   #epochs = new Map();
   #lastSubscriptionId = 0;
+  #lastFrameAt = -Infinity;
   #parser = new RecordParser();
   #socket = new LiveSocket({
-    onOpen: () => {
-      this.#parser = new RecordParser();
+    onPrimaryLate: () => {
+      if (performance.now() - this.#lastFrameAt > RECENT_MS) this.#socket.changeNode();
+    },
+    onOpen: (standby) => {
+      this.#parser = standby?.parser ?? new RecordParser();
       for (const subscription of this.#subscriptions.values()) this.#sendSubscribe(subscription);
     },
     onMessage: (message) => {
@@ -115,11 +118,13 @@ export class LiveViewer {
       codecs: options.codecs,
       decoder_limited: options.isDecoderLimited,
       on_low_rate: isOnLowRate,
+      follows_moves: true,
     });
   }
 
   /** @param {ArrayBuffer} body */
   #handleFrame(body) {
+    this.#lastFrameAt = performance.now();
     const envelope = new DataView(body, 0, ENVELOPE_SIZE);
     const subscription = this.#subscriptions.get(envelope.getUint32(0));
     if (!subscription) return;
@@ -141,13 +146,15 @@ export class LiveViewer {
     if (series.isDecodable) subscription.onFrame(frame);
   }
 
-  /** @param {{type: string, subscription: number, offline?: boolean, unsupported_codec?: string, delay_ms?: number, message: string, addresses?: string[]}} notice */
+  /** @param {{type: string, subscription: number, offline?: boolean, unsupported_codec?: string, delay_ms?: number, message: string, node: number, addresses?: string[]}} notice */
   #handleNotice(notice) {
     const subscription = this.#subscriptions.get(notice.subscription);
     if (notice.type === "addresses") {
       learnAddresses(notice.addresses ?? []);
     } else if (notice.type === "redirect") {
-      this.#socket.changeNode();
+      this.#socket.changeNode(notice.addresses?.[0]);
+    } else if (notice.type === "node") {
+      this.#socket.setNode(notice);
     } else if (notice.type === "no_quorum") {
       this.#socket.searchQuorum();
     } else if (notice.type === "state" && subscription) {

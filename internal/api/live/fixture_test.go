@@ -13,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/eventloop/eventlooptest"
 	"example.com/fieldcam/internal/fanout/fanouttest"
 	"example.com/fieldcam/internal/media"
@@ -27,11 +29,20 @@ const maxConnections = 4
 
 var addresses = []string{"http://localhost:1", "http://localhost:2", "http://localhost:3"}
 
+func listNodes() (nodes []control.NodeInfo) {
+	for index, address := range addresses {
+		nodes = append(nodes, control.NodeInfo{ID: control.NodeID(index + 1), APIURL: address})
+	}
+	return nodes
+}
+
 // fixture is a cluster of handlers on in-memory connections, in virtual time.
 type fixture struct {
 	*fanouttest.Cluster
-	t         *testing.T
-	listeners map[string]*memoryListener
+	t          *testing.T
+	listeners  map[string]*memoryListener
+	handlers   [4]*live.Handler
+	registries [4]*prometheus.Registry
 	// deniedCamera is the camera that viewers may not see.
 	deniedCamera atomic.Uint32
 	// isDenialStale makes a synchronization end that denial.
@@ -57,10 +68,13 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		}
 		loop := eventlooptest.StartLoop(t)
 		for node, hub := range cluster.Hubs {
+			f.registries[node] = prometheus.NewRegistry()
 			handler := live.NewHandler(live.Config{
+				Mesh: cluster.GetTransport(node), ListNodes: listNodes, Registerer: f.registries[node],
 				Hub: hub, Loop: loop, AttachSocket: attachMemorySocket, LacksQuorum: f.lacksQuorum[node].Load,
 				Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
 			})
+			f.handlers[node] = handler
 			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if f.lacksQuorum[node].Load() {
 					w.Header().Set(client.NoQuorumHeader, "true")
@@ -79,6 +93,10 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		})
 		test(t, f)
 	})
+}
+
+func (f *fixture) getStandbyCount(node int) float64 {
+	return fanouttest.ReadMetric(f.t, f.registries[node], "fieldcam_live_standby_connections")
 }
 
 func (f *fixture) authorizeCamera(camera media.CameraID) error {
@@ -106,16 +124,20 @@ func (f *fixture) newDialer(link *downlink) func(context.Context, string, string
 
 type testViewer struct {
 	*client.Viewer
-	t            *testing.T
-	link         downlink
-	connectCount atomic.Int64
+	t                       *testing.T
+	link                    downlink
+	connectCount, dialCount atomic.Int64
 }
 
 // newViewer returns a viewer that is configured with the address of node 1 alone.
 func (f *fixture) newViewer(downlinkKbps int64, tracks ...client.Track) *testViewer {
 	v := &testViewer{t: f.t}
 	v.link.kbps.Store(downlinkKbps)
-	c, err := client.New(client.Config{Addresses: addresses[:1], DialContext: f.newDialer(&v.link)})
+	dial := f.newDialer(&v.link)
+	c, err := client.New(client.Config{Addresses: addresses[:1], DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		v.dialCount.Add(1)
+		return dial(ctx, network, address)
+	}})
 	require.NoError(f.t, err)
 	v.Viewer = c.NewViewer(client.ViewerConfig{Tracks: tracks, OnConnect: func(string) { v.connectCount.Add(1) }})
 	f.t.Cleanup(v.Close)

@@ -1,7 +1,7 @@
 // Package live serves live frames to viewers over WebSocket. It owns the connections, their flow
 // control, and the mapping of capture times onto each viewer's clock.
 //
-// It imports eventloop, fanout and live/protocol; the caller authenticates. The event loop reads and writes each
+// It imports control, eventloop, fanout, mesh and live/protocol; the caller authenticates. The event loop reads and writes each
 // connection, while the HTTP server's goroutine waits for its end.
 package live
 
@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/coder/websocket"
@@ -19,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
@@ -34,6 +36,9 @@ const (
 type Config struct {
 	Hub  *fanout.Hub
 	Loop *eventloop.Loop
+	Mesh Mesh
+	// ListNodes returns the node table.
+	ListNodes func() []control.NodeInfo
 	// AttachSocket hands a hijacked connection to Loop, as the function of that name does for TCP.
 	AttachSocket func(*eventloop.Loop, net.Conn) (Socket, error)
 	// Addresses returns the base URLs at which viewers reach the cluster's nodes.
@@ -61,11 +66,19 @@ type Access struct {
 
 // Handler serves the live protocol.
 type Handler struct {
-	config          Config
-	connectionCount atomic.Int64
-	refusals        prometheus.Counter
-	redirects       prometheus.Counter
-	invalidRequests prometheus.Counter
+	config             Config
+	connectionCount    atomic.Int64
+	refusals           prometheus.Counter
+	redirects          prometheus.Counter
+	invalidRequests    prometheus.Counter
+	moves              prometheus.Counter
+	standbyConnections prometheus.Gauge
+	standbyCandidates  atomic.Pointer[standbyCandidates]
+	feedCount          atomic.Int64
+
+	// mutex guards sessions, and is never held together with another.
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
 }
 
 // NewHandler returns a Handler.
@@ -80,6 +93,11 @@ func NewHandler(config Config) *Handler {
 		refusals:        newCounter("fieldcam_live_refusals_total", "Connections refused because the node was isolated, degraded or full."),
 		redirects:       newCounter("fieldcam_live_redirects_total", "Notices that advised a viewer to use another node."),
 		invalidRequests: newCounter("fieldcam_live_invalid_requests_total", "Connections closed for an invalid request."),
+		moves:           newCounter("fieldcam_live_moves_total", "Viewers asked to move to a less loaded node."),
+		standbyConnections: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fieldcam_live_standby_connections", Help: "Open viewer connections that are idle until another node fails.",
+		}),
+		sessions: map[*session]struct{}{},
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_live_connections", Help: "Open viewer connections."},
 		func() float64 { return float64(h.connectionCount.Load()) })
@@ -105,7 +123,9 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
 		h.invalidRequests.Inc()
 		return
 	}
-	err = newSession(h, conn, hijacker, access).run(r.Context())
+	s := newSession(h, conn, hijacker, access)
+	defer h.addSession(s)()
+	err = s.run(r.Context())
 	h.config.Logger.Debug("live connection ended", "remote", r.RemoteAddr, "error", err)
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
@@ -62,7 +63,10 @@ type session struct {
 	unconfirmed     map[fanout.SubscriptionID]*unconfirmedFeed
 	isSynchronizing bool
 
-	addresses                              []string
+	addresses, standbyAddresses            []string
+	standby                                standbyState
+	followsMoves                           bool
+	nextMoveAt                             media.Instant
 	refreshedAt, noticesDueAt, ackDeadline media.Instant
 	// redirectAt is media.Never while this node can serve every feed.
 	redirectAt media.Instant
@@ -80,7 +84,7 @@ func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijac
 		limiters:    map[protocol.RequestType]*rate.Limiter{},
 		redirectAt:  media.Never,
 	}
-	for _, requestType := range []protocol.RequestType{protocol.RequestSubscribe, protocol.RequestUpdate, protocol.RequestUnsubscribe} {
+	for _, requestType := range []protocol.RequestType{protocol.RequestSubscribe, protocol.RequestUpdate, protocol.RequestUnsubscribe, protocol.RequestStandby} {
 		s.limiters[requestType] = rate.NewLimiter(requestRate, requestBurst)
 	}
 	hijacker.libraryOutput.Reset(controlWriter{s})
@@ -118,6 +122,7 @@ func (s *session) stopWrites() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopped = true
+	s.setStandby(0)
 	for id := range s.feeds {
 		s.closeFeed(id)
 	}
@@ -138,6 +143,8 @@ func (s *session) pollTimers() (hasBacklog bool) {
 	s.timerTask.Schedule()
 	if now := media.Now(); now >= min(s.ackDeadline, s.writer.lastWriteAt.Add(stallTimeout)) {
 		s.failConnection(fmt.Errorf("the viewer has acknowledged or read nothing for %s", stallTimeout))
+	} else if s.standby.primary != 0 {
+		s.pollStandby(now)
 	} else if now.Add(eventloop.PhaseViewerTimer.Interval()) >= s.noticesDueAt {
 		s.noticesDueAt = now.Add(s.writeNotices(now))
 		s.replyTask.Schedule()
@@ -227,11 +234,18 @@ func (s *session) handleRequest(request receivedRequest) error {
 	case protocol.RequestUpdate:
 		s.updateFeed(request)
 	case protocol.RequestSubscribe:
+		s.followsMoves = request.FollowsMoves
+		s.setStandby(0)
 		s.subscribe(request)
+	case protocol.RequestStandby:
+		if request.Node != 0 && len(s.feeds)+len(s.unconfirmed) > 0 {
+			return invalidRequestError("standby on a connection that has subscriptions")
+		}
+		s.setStandby(mesh.NodeID(request.Node))
 	case protocol.RequestUnsubscribe:
 		s.closeFeed(request.Subscription)
 	default:
-		return invalidRequestError(`request type is not "subscribe", "update", "unsubscribe" or "ack"`)
+		return invalidRequestError(`request type is not "subscribe", "update", "unsubscribe", "standby" or "ack"`)
 	}
 	return nil
 }
@@ -256,6 +270,7 @@ func (s *session) openFeed(request receivedRequest) error {
 		IsOnLowRate: request.OnLowRate,
 	})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
+	s.handler.feedCount.Add(1)
 	s.access.OnView(request.Camera)
 	return nil
 }
@@ -268,6 +283,7 @@ func (s *session) closeFeed(id fanout.SubscriptionID) {
 	}
 	s.viewer.Unsubscribe(id)
 	delete(s.feeds, id)
+	s.handler.feedCount.Add(-1)
 	s.access.OnViewEnd(f.camera)
 }
 
@@ -324,5 +340,9 @@ func (s *session) refreshAccess(now media.Instant) {
 	if addresses := s.handler.config.Addresses(); !slices.Equal(addresses, s.addresses) {
 		s.addresses = addresses
 		s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeAddresses, Addresses: addresses})
+	}
+	if addresses := s.handler.listStandbyAddresses(now); !slices.Equal(addresses, s.standbyAddresses) {
+		s.standbyAddresses = addresses
+		s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeNode, Node: uint16(s.handler.config.Mesh.Self().Node), Addresses: addresses})
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
@@ -48,6 +49,7 @@ func startTLSNode(t testing.TB) tlsNode {
 	require.NoError(t, err)
 	handler := live.NewHandler(live.Config{
 		Hub: hub, Loop: cluster.Loops[0], AttachSocket: live.AttachSocket, Addresses: func() []string { return nil }, Logger: logger,
+		Mesh: cluster.Meshes[0], ListNodes: func() []control.NodeInfo { return nil },
 		LacksQuorum: func() bool { return false },
 	})
 	access := live.Access{

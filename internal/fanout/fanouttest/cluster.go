@@ -61,7 +61,7 @@ func runCluster(t *testing.T, nodeCount mesh.NodeID, cacheBytes int64, test func
 		for node := mesh.NodeID(1); node <= nodeCount; node++ {
 			c.registries[node] = prometheus.NewRegistry()
 			hub, err := fanout.New(fanout.Config{
-				Mesh: transport{c.Network, node}, CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler), Registerer: c.registries[node],
+				Mesh: c.GetTransport(node), CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler), Registerer: c.registries[node],
 			})
 			require.NoError(t, err)
 			c.Hubs[node] = hub
@@ -93,14 +93,19 @@ func (c *Cluster) PublishFrames(camera media.CameraID, epoch media.Epoch, owner 
 
 // GetMetric returns the value of node's counter or gauge fieldcam_fanout_<name>.
 func (c *Cluster) GetMetric(node mesh.NodeID, name string) float64 {
-	families, err := c.registries[node].Gather()
-	require.NoError(c.t, err)
+	return ReadMetric(c.t, c.registries[node], "fieldcam_fanout_"+name)
+}
+
+// ReadMetric returns the value of a counter or gauge.
+func ReadMetric(t *testing.T, registry *prometheus.Registry, name string) float64 {
+	families, err := registry.Gather()
+	require.NoError(t, err)
 	for _, family := range families {
-		if family.GetName() == "fieldcam_fanout_"+name {
+		if family.GetName() == name {
 			return family.Metric[0].GetGauge().GetValue() + family.Metric[0].GetCounter().GetValue()
 		}
 	}
-	require.FailNow(c.t, "unknown metric", name)
+	require.FailNow(t, "unknown metric", name)
 	return 0
 }
 

@@ -101,23 +101,26 @@ func (n *Network) deliverMessages(ctx context.Context) {
 	}
 }
 
-// transport is one node's fanout.Transport.
-type transport struct {
+// GetTransport returns the view that node has of the network.
+func (n *Network) GetTransport(node mesh.NodeID) Transport { return Transport{n, node} }
+
+// Transport is one node's fanout.Transport.
+type Transport struct {
 	network *Network
 	node    mesh.NodeID
 }
 
-func (t transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
+func (t Transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
 
-func (t transport) IsDegraded() bool { return t.network.IsDegraded[t.node].Load() }
+func (t Transport) IsDegraded() bool { return t.network.IsDegraded[t.node].Load() }
 
-func (t transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
+func (t Transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
 
-func (t transport) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
+func (t Transport) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 
-func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
+func (t Transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	t.network.mutex.Lock()
 	defer t.network.mutex.Unlock()
 	l := t.network.getLink(t.node, to)
@@ -129,15 +132,17 @@ func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	return l.state != LinkFull
 }
 
-func (t transport) OpenLink(mesh.NodeID) {}
+func (t Transport) OpenLink(mesh.NodeID) {}
 
-func (t transport) IsInSameDomain(node mesh.NodeID) bool { return node%NodeCount == t.node%NodeCount }
+func (t Transport) IsInSameDomain(node mesh.NodeID) bool { return node%NodeCount == t.node%NodeCount }
 
-func (t transport) ListNodeStates() []mesh.PeerState { return t.Links() }
+func (t Transport) ListNodeStates() []mesh.PeerState { return t.Links() }
 
-func (t transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
+func (t Transport) Peers() []mesh.PeerState { return t.Links() }
 
-func (t transport) Links() (peers []mesh.PeerState) {
+func (t Transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
+
+func (t Transport) Links() (peers []mesh.PeerState) {
 	reachable, timely := t.network.listReachable(t.node, suspicionDelay), t.network.listReachable(t.node, lateDelay)
 	for peer := mesh.NodeID(1); peer <= t.network.nodeCount; peer++ {
 		if peer != t.node {

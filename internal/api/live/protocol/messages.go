@@ -17,6 +17,8 @@ const (
 	NameV1 = "fieldcam.live.v1"
 	// HeartbeatInterval is the longest time for which a working node sends nothing.
 	HeartbeatInterval = 100 * time.Millisecond
+	// StandbyInterval replaces it on a connection that stands by.
+	StandbyInterval = time.Second
 	// MaxSubscriptions limits the open feeds of one connection.
 	MaxSubscriptions = 256
 	// MaxRequestSize limits a Request, in bytes.
@@ -42,6 +44,8 @@ const (
 	RequestUpdate RequestType = "update"
 	// RequestAck answers the oldest unanswered RecordAckRequest.
 	RequestAck RequestType = "ack"
+	// RequestStandby makes a connection without subscriptions stand by for Node, or, if that is zero, ends that.
+	RequestStandby RequestType = "standby"
 )
 
 // Request is one text message from the viewer.
@@ -62,6 +66,10 @@ type Request struct {
 	DecoderLimited bool `json:"decoder_limited,omitempty"`
 	// OnLowRate says that the last picture received was of the low-rate video.
 	OnLowRate bool `json:"on_low_rate,omitempty"`
+	// FollowsMoves says that the viewer tries the Addresses of a NoticeRedirect first.
+	FollowsMoves bool `json:"follows_moves,omitempty"`
+	// Node is from the NoticeNode of the viewer's primary connection.
+	Node uint16 `json:"node,omitempty"`
 }
 
 // TrackRequest asks for one further track.
@@ -102,10 +110,16 @@ const (
 	NoticeSourceDelay NoticeType = "source_delay"
 	// NoticeEnded says that the node refused or ended a subscription, and why.
 	NoticeEnded NoticeType = "ended"
-	// NoticeRedirect advises the viewer to move to another node. The connection goes on meanwhile.
+	// NoticeRedirect advises the viewer to move to another node, which Addresses may name. The connection goes on meanwhile.
 	NoticeRedirect NoticeType = "redirect"
 	// NoticeNoQuorum advises the viewer to move if it finds a node with a quorum. It is repeated while this node has none.
 	NoticeNoQuorum NoticeType = "no_quorum"
+	// NoticeNode gives this node's ID in Node, and in Addresses the nodes that suit a standby connection.
+	NoticeNode NoticeType = "node"
+	// NoticeStandby accepts a RequestStandby, and is repeated while the connection stands by. NoticeRedirect refuses or ends it.
+	NoticeStandby NoticeType = "standby"
+	// NoticePrimaryLate says on a standby connection that the primary node's heartbeats have stopped. It is repeated while they do.
+	NoticePrimaryLate NoticeType = "primary_late"
 )
 
 // Notice is the JSON body of a RecordNotice.
@@ -116,6 +130,7 @@ type Notice struct {
 	Message      string     `json:"message,omitempty"`
 	Addresses    []string   `json:"addresses,omitempty"`
 	DelayMs      int64      `json:"delay_ms,omitempty"`
+	Node         uint16     `json:"node,omitempty"`
 	// UnsupportedCodec is the name of a media.VideoCodec.
 	UnsupportedCodec string `json:"unsupported_codec,omitempty"`
 }

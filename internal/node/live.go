@@ -1,0 +1,22 @@
+package node
+
+import (
+	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/api/live"
+)
+
+func (n *node) buildLive() *live.Handler {
+	n.live = live.NewHandler(live.Config{
+		Hub:            n.hub,
+		Loop:           n.loop,
+		Mesh:           n.mesh,
+		AttachSocket:   live.AttachSocket,
+		ListNodes:      n.cluster.Nodes().List,
+		Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+		LacksQuorum:    n.lacksQuorum,
+		MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
+		Logger:         n.logger,
+		Registerer:     n.registry,
+	})
+	return n.live
+}
