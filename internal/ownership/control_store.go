@@ -61,7 +61,9 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 func (s *Service) bindMembers(ctx context.Context, proposals []*Record) error {
 	members := map[control.SubclusterID][]control.NodeID{}
 	for _, proposal := range proposals {
-		members[proposal.Subcluster] = append(members[proposal.Subcluster], proposal.Owner.Node, proposal.Replica.Node)
+		for _, member := range proposal.ListMembers() {
+			members[proposal.Subcluster] = append(members[proposal.Subcluster], member.Node)
+		}
 	}
 	for subcluster, nodes := range members {
 		if err := s.nodes.Bind(ctx, subcluster, nodes...); err != nil {

@@ -72,14 +72,14 @@ func TestRepeatedRevocationWritesOnceAfterAResume(t *testing.T) {
 
 func TestEditWithoutQuorumLeavesTheStreamRunning(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
-	c.claimCamera(testCamera)
+	claimed := c.claimCamera(testCamera)
 	c.control.SetQuorum(false)
 	for _, node := range c.nodes {
 		_, err := node.Revoke(t.Context(), []media.CameraID{testCamera})
 		assert.ErrorIs(t, err, control.ErrUnavailable)
 	}
 	for _, node := range c.nodes {
-		assert.Zero(t, node.sealedEpoch.Load())
+		assert.False(t, node.hasSealed(claimed))
 	}
 }
 

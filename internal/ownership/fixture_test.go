@@ -40,8 +40,14 @@ type testNode struct {
 	*ownership.Service
 	stop   func()
 	health atomic.Pointer[mesh.Health]
-	// sealedEpoch is the last epoch that the data plane was told to seal.
-	sealedEpoch atomic.Uint32
+	// appliedEpochs maps each camera to the last epoch that the data plane was given.
+	appliedEpochs sync.Map
+}
+
+// hasSealed reports whether the data plane was given a later configuration than that of earlier.
+func (n *testNode) hasSealed(earlier *ownership.Record) bool {
+	epoch, _ := n.appliedEpochs.Load(earlier.Camera)
+	return epoch.(media.Epoch) >= earlier.GetEndEpoch()
 }
 
 func (n *testNode) runDataPlane(ctx context.Context, updates <-chan coordinator.Update) {
@@ -97,9 +103,7 @@ func (c *testCluster) startNode(id mesh.NodeID) {
 		Logger:     slog.New(slog.DiscardHandler),
 		Registerer: prometheus.NewPedanticRegistry(),
 		ApplyUpdate: func(update coordinator.Update) {
-			if update.IsSealed {
-				node.sealedEpoch.Store(uint32(update.Record.Epoch))
-			}
+			node.appliedEpochs.Store(update.Camera, update.Record.Epoch)
 			updates <- update
 		},
 	})
@@ -137,10 +141,10 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	require.Eventually(c.t, condition, 30*time.Second, 2*time.Millisecond, description)
 }
 
-// getNonMember returns a running node that is not in pair.
-func (c *testCluster) getNonMember(pair ownership.Configuration) *testNode {
+// getNonMember returns a running node that is no member of configuration.
+func (c *testCluster) getNonMember(configuration ownership.Configuration) *testNode {
 	for id, node := range c.nodes {
-		if !pair.HasNode(id) {
+		if !configuration.HasNode(id) {
 			return node
 		}
 	}

@@ -21,7 +21,6 @@ func TestReplicaTakesOverFromAKilledOwner(t *testing.T) {
 	c.killNodes(first.Owner.Node)
 	second := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return r.Epoch > first.Epoch })
 	assert.Equal(t, first.Replica, second.Owner)
-	assert.EqualValues(t, first.Epoch, c.nodes[second.Owner.Node].sealedEpoch.Load())
 }
 
 func TestHandOverReturnsWhenNoRecordNamesTheProcess(t *testing.T) {

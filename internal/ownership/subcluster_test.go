@@ -56,7 +56,7 @@ func TestRevocationSealsAPairOfAnotherSubcluster(t *testing.T) {
 	pending, err := c.nodes[3].Revoke(t.Context(), []media.CameraID{claimed.Camera})
 	require.NoError(t, err)
 	assert.Empty(t, pending)
-	assert.EqualValues(t, claimed.Epoch, max(c.nodes[claimed.Owner.Node].sealedEpoch.Load(), c.nodes[claimed.Replica.Node].sealedEpoch.Load()))
+	assert.True(t, c.nodes[claimed.Owner.Node].hasSealed(claimed) || c.nodes[claimed.Replica.Node].hasSealed(claimed))
 }
 
 func TestCameraThatSendsLeavesADeadSubcluster(t *testing.T) {

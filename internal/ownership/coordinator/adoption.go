@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -9,14 +10,14 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// Only a subcluster's own nodes know its health in detail, so only they choose its pairs. Any other node asks one of them to
+// Only a subcluster's own nodes know its health in detail, so only they choose its members. Any other node asks one of them to
 // adopt the camera. A request is soft state: its sender repeats it while the reason lasts.
 const (
 	adoptionRetryInterval = 500 * time.Millisecond
 	adoptionTimeout       = 3 * adoptionRetryInterval
 )
 
-// adoptionRequest asks for a pair in the receiver's subcluster, as long as the camera has the epoch and key of Record.
+// adoptionRequest asks for members in the receiver's subcluster, as long as the camera has the configuration and key of Record.
 type adoptionRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Record record.Record
@@ -36,7 +37,7 @@ type adoption struct {
 }
 
 // delegateCamera asks for the adoption of a claimed camera that belongs in another subcluster, or of one that a drain leaves
-// no pair here.
+// no members here.
 func (c *Coordinator) delegateCamera(camera *cameraState) {
 	current := camera.record
 	switch {
@@ -60,16 +61,16 @@ func (c *Coordinator) repeatAdoptionRequest(camera *cameraState, target control.
 	c.checkOrSchedule(camera, camera.adoption.nextRequestAt)
 }
 
-// getDrainTime returns when this member of pair sends its cameras to other subclusters although no agent asks, or media.Never.
-func (c *Coordinator) getDrainTime(pair record.Configuration) media.Instant {
+// getDrainTime returns when this member of current sends its cameras to other subclusters although no agent asks, or media.Never.
+func (c *Coordinator) getDrainTime(current record.Configuration) media.Instant {
 	isDraining := func(member mesh.Member) bool { return c.view.IsAlive(member) && c.view.Node(member.Node).Info.Draining }
-	if !isDraining(pair.Owner) && !isDraining(pair.Replica) || pair.Owner != c.self && c.view.IsAlive(pair.Owner) {
+	if !slices.ContainsFunc(current.ListMembers(), isDraining) || current.Owner != c.self && c.view.IsAlive(current.Owner) {
 		return media.Never
 	}
 	return c.view.GetEvacuationTime(c.view.Subcluster())
 }
 
-// evacuateCamera acts on a camera whose agent sends to this node, while its pair does not work or has no space. Cameras
+// evacuateCamera acts on a camera whose agent sends to this node, while its members do not work or have no space. Cameras
 // that are offline stay, and so keep their footage in one subcluster if it recovers.
 func (c *Coordinator) evacuateCamera(camera *cameraState) {
 	if current := camera.record; current.IsAssigned() && c.now >= c.view.GetEvacuationTime(current.Subcluster) {
@@ -94,8 +95,8 @@ func (c *Coordinator) handleAdoptionRequest(from mesh.NodeID, request *adoptionR
 	camera := c.getOrCreateCamera(request.Record.Camera)
 	switch current := camera.record; {
 	case current == nil:
-	case current.Epoch != request.Record.Epoch || current.KeyGeneration != request.Record.KeyGeneration:
-		c.announceRecord(current, from)
+	case current.GetFirstEpoch() != request.Record.GetFirstEpoch() || current.KeyGeneration != request.Record.KeyGeneration:
+		c.announceRecord(current.Camera, from)
 	default:
 		c.acceptAdoption(camera, from, request)
 	}

@@ -40,7 +40,7 @@ type balancer struct {
 // chooseSuccessor returns a fitter node that can replace this member's working partner in pair, or nil. camera only breaks ties.
 func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Configuration) *placement.Node {
 	member := pair.GetPartner(c.self)
-	if !c.view.IsAlive(member) {
+	if !c.view.IsAlive(member) || pair.Standby == c.self {
 		return nil
 	}
 	own, partner := c.view.Node(c.self.Node), c.view.Node(member.Node)
@@ -56,26 +56,50 @@ func (c *Coordinator) chooseSuccessor(camera media.CameraID, pair record.Configu
 
 // planHandOver returns a pair without this member's working partner if a fitter node can replace it.
 // The member that stays makes the change, so a hand-over is a takeover from a live partner.
-func (c *Coordinator) planHandOver(camera *cameraState) record.Configuration {
+func (c *Coordinator) planHandOver(camera *cameraState) placement.Members {
 	successor := c.chooseSuccessor(camera.id, camera.record.Configuration)
 	if successor == nil {
-		return record.Configuration{}
+		if members := c.chooseOtherStandby(camera.id, camera.record.Configuration); members.Owner != nil && camera.status.IsSynchronized {
+			return members
+		}
+		return placement.Members{}
 	}
 	own, partner := c.view.Node(c.self.Node), c.view.Node(camera.record.GetPartner(c.self).Node)
 	if partner.IsOnlyDegraded() && !camera.isWatched() && !c.shouldShed(camera, own, partner, successor) {
-		return record.Configuration{}
+		return placement.Members{}
 	}
 	if partner.IsOnlyBehindCongestedLink(own) && !camera.isWatched() { // It would only congest the next link.
-		return record.Configuration{}
+		return placement.Members{}
 	}
 	canWait := !partner.Health.Stopping && !partner.Health.Degraded
 	if !c.checkOrSchedule(camera, camera.epochAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(camera, successor.StableAt())) {
-		return record.Configuration{}
+		return placement.Members{}
 	}
 	if !camera.status.IsSynchronized {
-		return record.Configuration{}
+		return placement.Members{}
 	}
-	return camera.newConfiguration(own, successor)
+	return c.view.ChooseMembers(camera.id, own, successor)
+}
+
+// chooseOtherStandby returns the members with which an owner adds a standby, or replaces one that stops or drains. It may return none.
+func (c *Coordinator) chooseOtherStandby(camera media.CameraID, current record.Configuration) placement.Members {
+	if !c.usesStandbys || current.Owner != c.self || c.countAliveMembers(current) < current.CountMembers() {
+		return placement.Members{}
+	}
+	standby := c.view.Node(current.Standby.Node)
+	if standby != nil && !standby.Health.Stopping && !standby.Info.Draining {
+		return placement.Members{}
+	}
+	members := c.view.ChooseMembers(camera, c.view.Node(c.self.Node), c.view.Node(current.Replica.Node))
+	if members.Standby == standby {
+		return placement.Members{}
+	}
+	return members
+}
+
+// hasFitterMembers reports whether planHandOver may move a camera that has the members of current.
+func (c *Coordinator) hasFitterMembers(current record.Configuration) bool {
+	return c.chooseSuccessor(0, current) != nil || c.chooseOtherStandby(0, current).Owner != nil
 }
 
 // shouldShed reports whether an unwatched camera leaves a degraded partner. A move adds load, and a stall costs such a camera
@@ -144,9 +168,9 @@ func (c *Coordinator) planRebalancing() {
 		var camera *cameraState
 		camera, movable[move.Replica.Member] = c.takeMovableCamera(movable[move.Replica.Member])
 		if move.NewReplica == nil {
-			c.requestConfiguration(camera, c.completePair(camera, move.Replica), ReasonRebalance)
+			c.requestMembers(camera, c.view.ChooseMembers(camera.id, move.Replica), ReasonRebalance)
 		} else {
-			c.requestConfiguration(camera, camera.newConfiguration(c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
+			c.requestMembers(camera, c.view.ChooseMembers(camera.id, c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
 		}
 	}
 }

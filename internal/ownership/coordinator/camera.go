@@ -15,20 +15,19 @@ type cameraState struct {
 	record *record.Record
 	// epochAppliedAt is when this process learned of record.Configuration.
 	epochAppliedAt media.Instant
-	// countedConfiguration is the pair under which the view counts the camera: the requested or proposed one
+	// countedConfiguration is the one under which the view counts the camera: the requested or proposed one
 	// if there is one, so that the choices within a batch see each other.
 	countedConfiguration record.Configuration
-	// sealedEpoch is the highest epoch that this process has sealed. It may be ahead of record.
-	sealedEpoch media.Epoch
-	sealedAt    media.Instant
 	// status is from the latest Report.
 	status replication.Status
 	// wakeAt is the camera's earliest timer, or media.Never.
 	wakeAt media.Instant
-	// isWaiting and isAwaitingToken say that Coordinator.waitingCameras and balancer.tokenQueue list the camera.
-	isWaiting, isAwaitingToken bool
+	// These say that Coordinator.waitingCameras, balancer.tokenQueue and Coordinator.proposals list the camera.
+	isWaiting, isAwaitingToken, isAwaitingProposalToken bool
 
 	intents
+	promises
+	seals
 	change
 }
 
@@ -48,13 +47,13 @@ func (c *Coordinator) getOrCreateCamera(id media.CameraID) *cameraState {
 // settleCamera lists a camera whose intents depend on the view, and releases the state of one that a new state would equal.
 func (c *Coordinator) settleCamera(camera *cameraState) {
 	isMember := camera.record != nil && camera.record.HasMember(c.self)
-	isSealed := isMember && camera.sealedEpoch >= camera.record.Epoch
-	isSealedAhead := camera.sealedEpoch > 0 && (camera.record == nil || camera.sealedEpoch > camera.record.Epoch)
+	hasCommands := len(camera.commands)+len(camera.committedCommands) > 0
 	switch {
 	case camera.isWaiting:
-	case camera.isClaimed || camera.requestedConfiguration.IsAssigned() || isSealed || c.now < camera.adoption.expiresAt:
+	case camera.isClaimed || camera.requestedConfiguration.IsAssigned() || len(camera.committedCommands) > 0,
+		c.now < max(camera.adoption.expiresAt, camera.receivedUntil, camera.ownerMissedUntil):
 		camera.isWaiting, c.waitingCameras = true, append(c.waitingCameras, camera)
-	case !isMember && !isSealedAhead && camera.phase == phaseIdle && len(camera.commands) == 0 && camera.wakeAt == media.Never:
+	case !isMember && !hasCommands && camera.phase == phaseIdle && camera.wakeAt == media.Never:
 		delete(c.cameras, camera.id)
 	}
 }

@@ -1,12 +1,13 @@
-// Package coordinator changes ownership records: first claims, takeovers, hand-overs, rebalancing, moves
-// between subclusters and operators' edits.
+// Package coordinator decides who serves each camera: takeovers and hand-overs by a promise, and by a commit first claims,
+// replacements of members, moves and operators' edits.
 //
-// Every change takes the same steps in the same order: a linearizable read, a seal of the epoch that
-// was read, a compare-and-swap on the revision that was read, and an announcement. The read also
-// shows that a quorum exists, so no working pair is sealed while the control state is unavailable.
-// Only a move of a working camera omits the seal: see record.Record.Previous.
+// A promise changes the owner within a configuration, in one round trip between members and without the control store. See promise.go.
 //
-// No input visits every camera: a timeout visits its own, and a change of view those of the affected pairs.
+// Every other change takes the same steps: a linearizable read, a compare-and-swap that lists the replaced configuration, and an
+// announcement, which seals that configuration at each node that applies it. The new owner serves, and an edit succeeds, once it has
+// ended. See seal.go. Nothing is sealed before its commit, so a change that loses the quorum stops no camera.
+//
+// No input visits every camera: a timeout visits its own, and a change of view those of the affected groups.
 //
 // A Coordinator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
 // depend on map order. It is not safe for concurrent use. TakeEffects returns its effects.
@@ -22,7 +23,7 @@ import (
 
 // Statistics holds a Coordinator's counters and gauges.
 type Statistics struct {
-	// Changes counts the committed changes that this process proposed.
+	// Changes counts the committed changes that this process proposed, and the promised epochs that it started.
 	Changes                                      [ReasonCount]uint64
 	Conflicts, FailedRequests, MalformedMessages uint64
 	// Announcements counts the records sent to other nodes.
@@ -47,7 +48,7 @@ type Coordinator struct {
 	// now is the time of the latest input.
 	now, startedAt media.Instant
 	records        record.Table
-	index          pairIndex
+	index          groupIndex
 	cameras        map[media.CameraID]*cameraState
 	// waitingCameras are evaluated at each change of view.
 	waitingCameras []*cameraState
@@ -59,6 +60,11 @@ type Coordinator struct {
 	hasViewChanged   bool
 	usesStandbys     bool
 
+	// pollsViewUntil is the time until which a proposal waits for a late owner, of which the mesh tells no observer.
+	pollsViewUntil media.Instant
+
+	proposals proposalQueue
+	outbox    outbox
 	pipeline
 	balancer
 }
@@ -71,8 +77,8 @@ func New(now media.Instant, self mesh.Member) *Coordinator {
 		now:       now,
 		startedAt: now,
 		cameras:   map[media.CameraID]*cameraState{},
-		index:     pairIndex{groups: map[groupKey]*pairGroup{}, nextScanAt: media.Never, takenOverAt: map[mesh.NodeID]media.Instant{}},
-		pipeline:  pipeline{outbox: map[outboxKey]*message{}},
+		index:     groupIndex{groups: map[groupKey]*memberGroup{}, nextScanAt: media.Never, takenOverAt: map[mesh.NodeID]media.Instant{}},
+		outbox:    outbox{notices: map[noticeKey]noticeOptions{}, messages: map[messageKey]*message{}},
 	}
 }
 
@@ -101,13 +107,13 @@ func (c *Coordinator) Tick(now media.Instant) {
 	c.scanGroups(c.hasViewChanged)
 	c.hasViewChanged = false
 	c.runTimers()
-	c.checkSealTimeouts()
+	c.runProposalQueue()
 	c.flushEffects()
 }
 
 // NextTickAt returns the time of the next timeout, which is at most moveInterval after the last Tick.
 func (c *Coordinator) NextTickAt() media.Instant {
-	if len(c.sealingCameras) > 0 || c.hasViewChanged {
+	if c.hasViewChanged || !c.proposals.isEmpty() || c.now < c.pollsViewUntil {
 		return c.now
 	}
 	nextAt := min(c.nextMoveAt, c.index.nextScanAt)
@@ -133,7 +139,7 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 	for _, id := range deleted {
 		if c.records.Get(id) != nil {
 			camera := c.getOrCreateCamera(id)
-			camera.sealedEpoch, camera.isClaimed, camera.requestedConfiguration = 0, false, record.Configuration{}
+			camera.isClaimed, camera.requestedConfiguration = false, record.Configuration{}
 			c.setRecord(camera, nil)
 			c.evaluateCamera(camera)
 		}
@@ -141,34 +147,56 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 	c.watchRevision = revision
 }
 
-// applyRecord applies a committed record from any source, unless a newer state is known.
+// applyRecord applies a committed record from any source.
 func (c *Coordinator) applyRecord(committed *record.Record) {
-	previous := c.records.Get(committed.Camera)
-	if committed.Revision <= c.watchRevision || (previous != nil && committed.Revision <= previous.Revision) {
-		return
+	if known := c.records.Get(committed.Camera); known == nil || committed.Revision > known.Revision || committed.Epoch > known.Epoch {
+		camera := c.getOrCreateCamera(committed.Camera)
+		c.mergeRecord(camera, committed)
+		c.evaluateCamera(camera)
 	}
-	c.observeProgress(previous, committed)
-	camera := c.getOrCreateCamera(committed.Camera)
-	if camera.record == nil || camera.record.Configuration != committed.Configuration {
-		camera.epochAppliedAt = c.now
-		camera.status.IsSynchronized = false
-		camera.isClaimed, camera.isSending, camera.requestedConfiguration, camera.adoption = false, false, record.Configuration{}, adoption{}
-	}
-	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
-		camera.isClaimed, camera.newSpool, camera.hasCopiedSpool = false, 0, false
-	}
-	c.setRecord(camera, committed)
-	c.evaluateCamera(camera)
 }
 
-func (c *Coordinator) setRecord(camera *cameraState, committed *record.Record) {
+// mergeRecord keeps the later revision of the known record and committed, and the later epoch if they have the same configuration.
+func (c *Coordinator) mergeRecord(camera *cameraState, committed *record.Record) {
+	known := camera.record
+	isNewer := committed.Revision > c.watchRevision && (known == nil || committed.Revision > known.Revision)
+	switch isSame := known != nil && known.IsSameAs(committed.Configuration); {
+	case isNewer && isSame:
+		c.replaceRecord(camera, committed.AtEpoch(known.Epoch))
+	case isNewer:
+		c.observeProgress(known, committed)
+		camera.firstSealRequestAt, camera.nextSealRequestAt = 0, 0
+		c.replaceRecord(camera, committed)
+	case isSame:
+		c.advanceEpoch(camera, committed.Epoch)
+	}
+}
+
+// replaceRecord drops the intents that next makes obsolete.
+func (c *Coordinator) replaceRecord(camera *cameraState, next *record.Record) {
+	previous := camera.record
+	if previous == nil || previous.Configuration != next.Configuration {
+		camera.epochAppliedAt, camera.status.IsSynchronized, camera.promises = c.now, false, promises{}
+		camera.isClaimed, camera.isSending, camera.requestedConfiguration, camera.adoption = false, false, record.Configuration{}, adoption{}
+		if next.IsEpochAhead && next.Owner == c.self {
+			c.statistics.Changes[ReasonPromise]++
+		}
+	}
+	if previous != nil && previous.KeyGeneration != next.KeyGeneration {
+		camera.isClaimed, camera.newSpool, camera.hasCopiedSpool = false, 0, false
+	}
+	c.setRecord(camera, next)
+}
+
+func (c *Coordinator) setRecord(camera *cameraState, next *record.Record) {
 	c.countRecord(camera.record, -1)
-	c.countRecord(committed, 1)
-	c.index.visitGroups(camera.record, func(group *pairGroup) { delete(group.cameras, camera.id) })
-	c.index.visitGroups(committed, func(group *pairGroup) { group.cameras[camera.id] = camera.epochAppliedAt })
-	camera.record = committed
-	c.records.Set(camera.id, committed)
+	c.countRecord(next, 1)
+	c.index.visitGroups(camera.record, func(group *memberGroup) { delete(group.cameras, camera.id) })
+	c.index.visitGroups(next, func(group *memberGroup) { group.cameras[camera.id] = camera.epochAppliedAt })
+	camera.record = next
+	c.records.Set(camera.id, next)
 	c.updateLoad(camera)
+	c.concludeEnds(camera)
 	c.emitUpdate(camera)
 }
 
@@ -183,16 +211,16 @@ func (c *Coordinator) countRecord(counted *record.Record, count int) {
 
 // updateLoad recomputes camera.countedConfiguration.
 func (c *Coordinator) updateLoad(camera *cameraState) {
-	var pair record.Configuration
+	var counted record.Configuration
 	switch {
 	case camera.record == nil:
-	case camera.proposal != nil && camera.proposal.Revision == camera.record.Revision:
-		pair = camera.proposal.Configuration
+	case camera.proposal != nil && camera.proposal.Revision == camera.record.Revision && camera.reason != ReasonMetadata:
+		counted = camera.proposal.Configuration
 	case camera.requestedConfiguration.IsAssigned():
-		pair = camera.requestedConfiguration
+		counted = camera.requestedConfiguration
 	default:
-		pair = camera.record.Configuration
+		counted = camera.record.Configuration
 	}
-	c.view.MoveLoad(camera.countedConfiguration, pair)
-	camera.countedConfiguration = pair
+	c.view.MoveLoad(camera.countedConfiguration, counted)
+	camera.countedConfiguration = counted
 }

@@ -9,7 +9,7 @@ import (
 // Effects lists what a Coordinator's caller must do, in the order of the fields.
 type Effects struct {
 	// Updates go to the data plane. It must apply an Update before it handles any frame that it receives
-	// after it was given that Update, because the later effects rely on the seals among them.
+	// after it was given that Update, because the later effects rely on the promises and seals among them.
 	Updates []Update
 	// Messages may be lost: requests are repeated, and the watch repeats
 	// announcements.
@@ -23,7 +23,7 @@ type Effects struct {
 // Update is the new state of one camera.
 type Update struct {
 	Camera media.CameraID
-	// Record is nil if the camera was deleted.
+	// Record is nil if the camera was deleted. A member has promised its epoch, and serves no other.
 	Record *record.Record
 	// IsSealed forbids this process to serve Record's epoch.
 	IsSealed bool
@@ -48,6 +48,6 @@ func (c *Coordinator) TakeEffects() Effects {
 }
 
 func (c *Coordinator) emitUpdate(camera *cameraState) {
-	isSealed := camera.record != nil && camera.record.Epoch <= camera.sealedEpoch
-	c.effects.Updates = append(c.effects.Updates, Update{Camera: camera.id, Record: camera.record, IsSealed: isSealed})
+	camera.awaitsSeals = camera.record != nil && camera.record.Owner == c.self && !camera.hasPreviousEnded()
+	c.effects.Updates = append(c.effects.Updates, Update{Camera: camera.id, Record: camera.record, IsWaiting: camera.awaitsSeals})
 }

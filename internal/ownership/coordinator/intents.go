@@ -3,8 +3,10 @@ package coordinator
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -15,36 +17,43 @@ var ErrUnknownCamera = errors.New(`a camera that was recovered from the archive 
 // intents are the changes that this process has been asked to make to one camera's record.
 type intents struct {
 	isClaimed bool
-	// isSending is set if the camera's agent has sent to this node while the pair did not work.
+	// isSending is set if the camera's agent has sent to this node while the members did not work.
 	isSending bool
 	adoption  adoption
 	// newSpool is an authenticated spool that the record did not list.
 	newSpool media.SpoolID
 	// hasCopiedSpool is set until the record says that the key is shared.
 	hasCopiedSpool bool
-	// requestedConfiguration is the pair that should follow the current one, for requestedReason.
+	// requestedConfiguration has the members and roles that should follow the current one, for requestedReason.
 	requestedConfiguration record.Configuration
 	requestedReason        Reason
 	commands               []command
 	// readCommandCount counts the commands that were submitted before the current read started. Only
 	// for those is the read linearizable.
 	readCommandCount int
+	// committedCommands have taken effect, and wait for the end of the configurations that they replaced.
+	committedCommands []command
 }
 
 type command struct {
 	origin any
 	edit   record.Edit
 	onDone func(*record.Record, error)
+	// firstEpoch is that of a configuration that includes the edit, once it is committed.
+	firstEpoch media.Epoch
 }
 
-func (c *Coordinator) requestConfiguration(camera *cameraState, pair record.Configuration, reason Reason) {
-	camera.requestedConfiguration, camera.requestedReason = pair, reason
+// requestMembers moves a working camera: by a promise if only the owner changes among the current members, and otherwise by a commit.
+// Call it on the owner, or on the member that should become the owner.
+func (c *Coordinator) requestMembers(camera *cameraState, members placement.Members, reason Reason) {
+	camera.requestedConfiguration, camera.requestedReason = c.newConfiguration(camera, members), reason
 	c.updateLoad(camera)
 	c.evaluateCamera(camera)
 }
 
 // SubmitEdit applies edit to a camera's record. onDone receives a committed record that includes the
-// edit, or an error. After an error from the control store, the edit may still take effect.
+// edit, or an error. Every configuration before the edit has then ended, or is in Record.Unsealed.
+// After an error from the control store, the edit may still take effect.
 func (c *Coordinator) SubmitEdit(now media.Instant, id media.CameraID, edit record.Edit, onDone func(*record.Record, error)) {
 	c.SubmitEditFrom(now, nil, id, edit, onDone)
 }
@@ -53,7 +62,7 @@ func (c *Coordinator) SubmitEdit(now media.Instant, id media.CameraID, edit reco
 func (c *Coordinator) SubmitEditFrom(now media.Instant, origin any, id media.CameraID, edit record.Edit, onDone func(*record.Record, error)) {
 	c.now = now
 	camera := c.getOrCreateCamera(id)
-	camera.commands = append(camera.commands, command{origin, edit, onDone})
+	camera.commands = append(camera.commands, command{origin: origin, edit: edit, onDone: onDone})
 	c.evaluateCamera(camera)
 }
 
@@ -71,15 +80,40 @@ func (c *Coordinator) completeCommands(camera *cameraState, exists bool, respons
 				return
 			}
 		}
-		c.completeFirstCommand(camera, camera.record, err)
+		c.completeFirstCommand(camera, err)
 	}
 }
 
-func (c *Coordinator) completeFirstCommand(camera *cameraState, result *record.Record, err error) {
+func (c *Coordinator) completeFirstCommand(camera *cameraState, err error) {
 	first := camera.commands[0]
 	camera.commands = camera.commands[1:]
 	camera.readCommandCount--
-	c.effects.Completions = append(c.effects.Completions, func() { first.onDone(result, err) })
+	if err != nil || camera.record == nil {
+		c.emitCompletion(camera, first, err)
+		return
+	}
+	first.firstEpoch = camera.record.GetFirstEpoch()
+	camera.committedCommands = append(camera.committedCommands, first)
+}
+
+// completeCommittedCommands ends the committed commands that no longer wait, or all of them if err is not nil.
+func (c *Coordinator) completeCommittedCommands(camera *cameraState, err error) {
+	camera.committedCommands = slices.DeleteFunc(camera.committedCommands, func(committed command) bool {
+		precedesEdit := func(listed record.Configuration) bool { return listed.Epoch < committed.firstEpoch }
+		if err == nil && camera.record != nil && slices.ContainsFunc(camera.record.Previous, precedesEdit) {
+			return false
+		}
+		c.emitCompletion(camera, committed, err)
+		return true
+	})
+}
+
+func (c *Coordinator) emitCompletion(camera *cameraState, completed command, err error) {
+	result := camera.record
+	if err == nil && result == nil {
+		err = fmt.Errorf("camera %d: %w", camera.id, ErrUnknownCamera)
+	}
+	c.effects.Completions = append(c.effects.Completions, func() { completed.onDone(result, err) })
 }
 
 // getOrigin returns the Request.Origin of the camera's proposal.

@@ -13,7 +13,7 @@ type Request struct {
 	Proposals []*record.Record
 	// Origin is the argument of SubmitEditFrom that all Proposals share, or nil.
 	Origin any
-	// NewConfigurations are the Proposals that name other members. control.NodeTable.Bind must succeed for them before the commit.
+	// NewConfigurations are the Proposals that may name other members. control.NodeTable.Bind must succeed for them before the commit.
 	NewConfigurations []*record.Record
 
 	priority  priority
@@ -37,7 +37,6 @@ const (
 	phaseIdle phase = iota
 	phaseQueued
 	phaseReading
-	phaseSealing
 	phaseCommitting
 )
 
@@ -48,27 +47,31 @@ type change struct {
 	proposal *record.Record
 	reason   Reason
 	retryAt  media.Instant
-	lastRead lastRead
 	// informedNodes get the announcement: the old and the new members, and the node that asked for an adoption. The others
-	// have the watch, and a member tells any that still use the old pair.
+	// have the watch, and a member tells any that still use the old members.
 	informedNodes []mesh.NodeID
-	// endingPairs are the pairs whose seals are awaited in phaseSealing.
-	endingPairs               []record.Configuration
-	sealDeadline, sealRetryAt media.Instant
 }
 
 // pipeline batches the steps of all cameras' changes.
 type pipeline struct {
-	reads          readQueue
-	sealingCameras []*cameraState
-	commitQueue    []*cameraState
-	outage         controlOutage
-	outbox         map[outboxKey]*message
+	reads       readQueue
+	commitQueue []*cameraState
+	outage      controlOutage
 }
 
-// evaluateCamera starts a change if the camera's record should change. It may release the camera's state.
+// evaluateCamera takes every step that is due for the camera. It may release the camera's state.
 func (c *Coordinator) evaluateCamera(camera *cameraState) {
 	c.statistics.Evaluations++
+	if c.concludeEnds(camera); camera.record != nil {
+		if camera.awaitsSeals && camera.hasPreviousEnded() {
+			c.emitUpdate(camera)
+		}
+		if camera.record.HasMember(c.self) {
+			c.evaluatePromises(camera)
+		}
+		c.requestSeals(camera)
+	}
+	c.completeCommittedCommands(camera, nil)
 	switch {
 	case camera.phase == phaseQueued:
 		_, reason := c.planChange(camera)
@@ -81,21 +84,16 @@ func (c *Coordinator) evaluateCamera(camera *cameraState) {
 
 func (c *Coordinator) startChange(camera *cameraState) {
 	switch next, reason := c.planChange(camera); {
-	case len(camera.commands) > 0 || next == nil && c.shouldReadAhead(camera):
+	case len(camera.commands) > 0:
 		c.reads.queueRead(camera, reason)
 	case next == nil:
 		c.delegateCamera(camera)
-	case c.hasReadAhead(camera, reason):
-		camera.priority = priorityWatched
+	case len(camera.committedCommands) > 0 && reason == ReasonMetadata: // The edit has just shown a quorum.
+		camera.priority = priorityEdit
 		c.proposeChange(camera)
 	case reason != ReasonHandOver || c.takeHandOverToken(camera):
 		c.reads.queueRead(camera, reason)
 	}
-}
-
-func (c *Coordinator) queueCommit(camera *cameraState) {
-	camera.phase = phaseCommitting
-	c.commitQueue = append(c.commitQueue, camera)
 }
 
 func (c *Coordinator) finishChange(camera *cameraState) {
@@ -120,7 +118,7 @@ func (c *Coordinator) flushEffects() {
 			c.startRequest(request)
 		}
 		request.Cameras, request.Proposals = append(request.Cameras, camera.id), append(request.Proposals, camera.proposal)
-		if camera.reason != ReasonEdit && camera.reason != ReasonMetadata && camera.reason != ReasonRenewal {
+		if camera.reason != ReasonEdit && camera.reason != ReasonMetadata {
 			request.NewConfigurations = append(request.NewConfigurations, camera.proposal)
 		}
 	}
@@ -147,9 +145,10 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 	for index, id := range request.Cameras {
 		camera := c.cameras[id]
 		if err != nil {
-			camera.retryAt, camera.lastRead = now.Add(retryInterval), lastRead{}
+			camera.retryAt = now.Add(retryInterval)
+			c.completeCommittedCommands(camera, err)
 			if request.Origin != nil {
-				c.completeFirstCommand(camera, camera.record, err) // The error may concern only this origin.
+				c.completeFirstCommand(camera, err) // The error may concern only this origin.
 			} else {
 				c.completeCommands(camera, false, err)
 			}
@@ -165,14 +164,13 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 		}
 		if result.IsApplied && camera.reason == ReasonEdit {
 			// A later record may have undone the edit already, which must not apply it again.
-			c.completeFirstCommand(camera, result.Record, nil)
+			c.completeFirstCommand(camera, nil)
 		}
 		c.completeCommands(camera, result.Record != nil, nil)
 		switch {
 		case result.Record == nil:
 			c.finishChange(camera)
 		case request.Proposals == nil:
-			camera.lastRead = lastRead{result.Record.Revision, request.startedAt}
 			c.proposeChange(camera)
 		default:
 			c.finishCommit(camera, result)
@@ -187,21 +185,23 @@ func (c *Coordinator) proposeChange(camera *cameraState) {
 		return
 	}
 	c.updateLoad(camera)
-	camera.informedNodes = []mesh.NodeID{camera.proposal.Owner.Node, camera.proposal.Replica.Node, camera.adoption.requester}
-	for _, pair := range camera.record.ListRunningConfigurations() {
-		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
-			if c.view.IsAlive(member) {
-				camera.informedNodes = append(camera.informedNodes, member.Node)
-			}
+	camera.proposal.IsEpochAhead = false
+	if camera.reason != ReasonMetadata || camera.newSpool != 0 || camera.awaitsSeals {
+		camera.informedNodes = []mesh.NodeID{camera.adoption.requester}
+		for _, member := range camera.proposal.ListMembers() {
+			camera.informedNodes = append(camera.informedNodes, member.Node)
+		}
+		for _, node := range c.listAliveNodes(camera.record.Configuration) {
+			camera.informedNodes = append(camera.informedNodes, node.Info.ID)
 		}
 	}
-	c.sealAndCommit(camera)
+	camera.phase, c.commitQueue = phaseCommitting, append(c.commitQueue, camera)
 }
 
 func (c *Coordinator) finishCommit(camera *cameraState, result Result) {
 	if result.IsApplied {
 		c.statistics.Changes[camera.reason]++
-		c.announceRecord(result.Record, camera.informedNodes...)
+		c.announceRecord(camera.id, camera.informedNodes...)
 	} else {
 		c.statistics.Conflicts++
 	}

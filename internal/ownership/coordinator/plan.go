@@ -4,13 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// previousLifetime is how long an owner leaves Record.Previous in place. The camera's next move often replaces it before.
-const previousLifetime = 10 * time.Second
+// epochStoreDelay is how long an owner leaves a promised epoch unstored, so that the commit does not compete with its takeover. Nodes
+// that are no members then learn the owner from their watch.
+const epochStoreDelay = time.Second
 
 // Reason says why a record changes.
 type Reason uint8
@@ -21,25 +20,31 @@ const (
 	ReasonEdit Reason = iota
 	// ReasonClaim assigns an unassigned camera.
 	ReasonClaim
-	// ReasonTakeover replaces a pair that has failed or was left sealed.
+	// ReasonTakeover replaces a configuration that cannot serve.
 	ReasonTakeover
 	// ReasonHandOver replaces a working member that is stopping, draining, unable to write, or in its
 	// partner's failure domain.
 	ReasonHandOver
 	// ReasonRebalance moves load to a node that has too little.
 	ReasonRebalance
-	// ReasonRenewal raises the epoch of the same pair.
+	// ReasonRenewal gives the same members a new reservation.
 	ReasonRenewal
-	// ReasonMetadata lists a spool or removes sealed epochs, and keeps the epoch.
+	// ReasonMetadata lists a spool, stores a promised epoch or removes ended configurations, and keeps the configuration.
 	ReasonMetadata
-	// ReasonEvacuation takes a camera from a subcluster that is drained, or lacks space or a working pair.
+	// ReasonEvacuation takes a camera from a subcluster that is drained, or lacks space or working members.
 	ReasonEvacuation
+	// ReasonReplacement replaces a lost member while the other two serve.
+	ReasonReplacement
+	// ReasonPromise starts a reserved epoch, with no commit.
+	ReasonPromise
 	// ReasonCount is the number of reasons.
 	ReasonCount
 )
 
 func (r Reason) String() string {
-	return [ReasonCount]string{"edit", "claim", "takeover", "hand_over", "rebalance", "renewal", "metadata", "evacuation"}[r]
+	return [ReasonCount]string{
+		"edit", "claim", "takeover", "hand_over", "rebalance", "renewal", "metadata", "evacuation", "replacement", "promise",
+	}[r]
 }
 
 // planChange returns the record that should replace the camera's current one, or nil. It runs on
@@ -51,6 +56,7 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	if camera.readCommandCount > 0 {
 		next := camera.record.Clone()
 		if isChanged, _ := camera.commands[0].edit(next); isChanged {
+			c.updateLists(camera, next)
 			return next, ReasonEdit
 		}
 	}
@@ -58,98 +64,70 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 		camera.newSpool = 0
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool && !camera.record.HasReplacedSpool
-	hasEnded := func(unsealed record.Configuration) bool { return c.hasEnded(camera.record, unsealed) }
-	pair, reason := c.planPair(camera)
-	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
-	endsPrevious := len(camera.record.Previous) > 0 && camera.record.Owner == c.self
-	if !pair.IsAssigned() {
-		isPreviousDue := endsPrevious && c.checkOrSchedule(camera, camera.epochAppliedAt.Add(previousLifetime))
-		if !addsSpool && !camera.hasCopiedSpool && !isPreviousDue && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
+	current := camera.record
+	configuration, reason := c.planConfiguration(camera)
+	addsSpool := camera.newSpool != 0 && (configuration.IsAssigned() || current.IsAssigned())
+	if !configuration.IsAssigned() {
+		storesEpoch := current.IsEpochAhead && current.Owner == c.self && c.checkOrSchedule(camera, camera.epochAppliedAt.Add(epochStoreDelay))
+		if !addsSpool && !camera.hasCopiedSpool && !storesEpoch && !c.shouldUpdateLists(camera) {
 			return nil, 0
 		}
-		pair, reason = camera.record.Configuration, ReasonMetadata
+		configuration, reason = current.Configuration, ReasonMetadata
 	}
-	next := camera.record.Clone()
-	next.Configuration, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
-	if pair != camera.record.Configuration {
+	next := current.Clone()
+	if next.Configuration = configuration; reason != ReasonMetadata {
 		next.MoveToSubcluster(c.view.Subcluster())
 	}
-	if endsPrevious {
-		next.Previous = nil
-	}
+	c.updateLists(camera, next)
 	if next.HasReplacedSpool = next.HasReplacedSpool || camera.hasCopiedSpool; addsSpool {
 		next.AddSpool(camera.newSpool)
 	}
 	return next, reason
 }
 
-// hasEnded reports whether an epoch in current.Unsealed is known to have stopped.
-// A member's node knows: it has either applied that newer record or restarted. A node that was removed
-// from the cluster no longer serves it.
-func (c *Coordinator) hasEnded(current *record.Record, pair record.Configuration) bool {
-	if pair.HasNode(c.self.Node) {
-		return true
-	}
-	return current.Revision <= c.observedRevision && c.areNodesRemoved(pair) && c.isInChargeOf(current.Subcluster)
-}
-
-func (c *Coordinator) areNodesRemoved(pair record.Configuration) bool {
-	return c.view.Node(pair.Owner.Node) == nil && c.view.Node(pair.Replica.Node) == nil
-}
-
-// isInChargeOf reports whether this process maintains the records of subcluster: as one of its nodes, or as a voter if it has none.
-func (c *Coordinator) isInChargeOf(subcluster control.SubclusterID) bool {
-	own := c.view.Node(c.self.Node)
-	return own != nil && (subcluster == own.Info.Subcluster || own.Info.Voter && !c.view.HasServingNode(subcluster))
-}
-
-// planPair returns the pair that should follow the camera's current one, or an unassigned pair.
-func (c *Coordinator) planPair(camera *cameraState) (record.Configuration, Reason) {
+// planConfiguration returns the configuration that a commit should give the camera, or an unassigned one.
+func (c *Coordinator) planConfiguration(camera *cameraState) (record.Configuration, Reason) {
+	current, own := camera.record.Configuration, c.view.Node(c.self.Node)
 	switch {
-	case c.view.Node(c.self.Node) == nil:
+	case own == nil:
 		return record.Configuration{}, 0
-	case !camera.record.IsAssigned():
+	case !current.IsAssigned():
 		if !c.shouldAdopt(camera) && !c.shouldClaim(camera) {
 			return record.Configuration{}, 0
 		}
-		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonClaim
+		return c.newConfiguration(camera, c.view.ChooseMembers(camera.id)), ReasonClaim
 	case c.shouldAdopt(camera):
-		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonEvacuation
-	case !camera.record.HasMember(c.self):
+		return c.newConfiguration(camera, c.view.ChooseMembers(camera.id)), ReasonEvacuation
+	case !current.HasMember(c.self):
 		return c.planRecovery(camera), ReasonTakeover
-	case c.needsTakeover(camera):
-		return c.completePair(camera, c.view.Node(c.self.Node)), ReasonTakeover
+	case c.checkOrSchedule(camera, c.getAbandonTime(camera)):
+		return c.chooseConfiguration(camera, own), ReasonTakeover
+	case camera.minEpoch != 0 && current.FindEpochOf(c.self, camera.minEpoch) == 0:
+		return c.chooseConfiguration(camera, own), ReasonRenewal
+	case !camera.hasPreviousEnded():
+		return record.Configuration{}, 0
 	}
+	if desired, reason := c.planMove(camera); desired.IsAssigned() && c.findHandOverEpoch(current, desired) == 0 {
+		return desired, reason
+	}
+	return c.planReplacement(camera)
+}
+
+// planMove returns the members and roles that the balancer asks for in place of working ones, or an unassigned configuration.
+func (c *Coordinator) planMove(camera *cameraState) (record.Configuration, Reason) {
 	if requested := camera.requestedConfiguration; requested.IsAssigned() {
 		// A move to a node that then fails at once leaves its new replica without the live position.
-		isRisky := camera.requestedReason == ReasonRebalance && (c.isLate(requested.Owner) || c.isLate(requested.Replica))
-		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) && !isRisky {
+		isRisky := camera.requestedReason == ReasonRebalance && slices.ContainsFunc(requested.ListMembers(), c.isLate)
+		if c.countAliveMembers(requested) == requested.CountMembers() && !isRisky {
 			return requested, camera.requestedReason
 		}
 		camera.requestedConfiguration = record.Configuration{}
 		c.updateLoad(camera)
 	}
-	return c.planHandOver(camera), ReasonHandOver
+	return c.newConfiguration(camera, c.planHandOver(camera)), ReasonHandOver
 }
 
-// shouldClaim reports whether an agent has asked this node for a pair, and the camera belongs in this subcluster.
+// shouldClaim reports whether an agent has asked this node for members, and the camera belongs in this subcluster.
 func (c *Coordinator) shouldClaim(camera *cameraState) bool {
 	return camera.isClaimed && !camera.record.Revoked && c.view.ChooseSubcluster(c.now, camera.record) == c.view.Subcluster()
-}
-
-// completePair returns the camera's next pair with owner and the best replica for it. The pair is
-// unassigned if owner is nil or has no possible replica.
-func (c *Coordinator) completePair(camera *cameraState, owner *placement.Node) record.Configuration {
-	if owner == nil {
-		return record.Configuration{}
-	}
-	replica := c.view.ChooseReplica(camera.id, owner)
-	if replica == nil {
-		return record.Configuration{}
-	}
-	return camera.newConfiguration(owner, replica)
-}
-
-func (s *cameraState) newConfiguration(owner, replica *placement.Node) record.Configuration {
-	return record.Configuration{Epoch: s.record.GetEndEpoch(), Owner: owner.Member, Replica: replica.Member}
 }

@@ -44,8 +44,10 @@ type readQueue struct {
 // getPriority returns the priority of a change for reason.
 func (s *cameraState) getPriority(reason Reason) priority {
 	switch {
-	case (reason == ReasonRebalance || reason == ReasonMetadata && s.newSpool == 0) && len(s.commands) == 0:
+	case (reason == ReasonRebalance || reason == ReasonMetadata && s.newSpool == 0 && !s.awaitsSeals) && len(s.commands) == 0:
 		return priorityIdle
+	case reason == ReasonReplacement && len(s.commands) == 0 && s.status.IsActive:
+		return priorityActive
 	case s.isWatched():
 		return priorityWatched
 	case len(s.commands) > 0:
@@ -65,7 +67,7 @@ func (q *readQueue) queueRead(camera *cameraState, reason Reason) {
 	}
 }
 
-// canStartRead limits the open requests. Commits always start at once, because their cameras are sealed.
+// canStartRead limits the open requests. A commit follows its read at once.
 func (c *Coordinator) canStartRead(p priority) bool {
 	const maxOpenRequests, maxOpenBackgroundRequests = 4, 2
 	open := &c.reads.openCounts
@@ -98,7 +100,7 @@ func (c *Coordinator) startReads() {
 
 // startRead returns false if the reason for the change has ended while the camera was queued.
 func (c *Coordinator) startRead(camera *cameraState) bool {
-	if next, _ := c.planChange(camera); next == nil && len(camera.commands) == 0 && !c.shouldReadAhead(camera) {
+	if next, _ := c.planChange(camera); next == nil && len(camera.commands) == 0 {
 		c.finishChange(camera)
 		return false
 	}

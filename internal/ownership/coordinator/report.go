@@ -17,7 +17,7 @@ type Report struct {
 	Spool media.SpoolID
 	// HasCopiedSpool says that two runs of one spool have used Record's key at the same time.
 	HasCopiedSpool bool
-	// MinEpoch, if above Record's epoch, asks for the same pair under that epoch.
+	// MinEpoch, if above Record's epoch, asks for the same owner under that epoch or a later one.
 	MinEpoch media.Epoch
 	// PromisedEpoch, if it is a later epoch of Record's configuration, has been promised by a member that does not own it.
 	PromisedEpoch media.Epoch
@@ -38,7 +38,7 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 	if current == nil {
 		return
 	}
-	if c.announceRecord(current, report.OutdatedEdge); current.Revoked || current.KeyGeneration != report.Record.KeyGeneration {
+	if c.announceRecord(current.Camera, report.OutdatedEdge); current.Revoked || current.KeyGeneration != report.Record.KeyGeneration {
 		return
 	}
 	camera := c.getOrCreateCamera(current.Camera)
@@ -47,19 +47,21 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		camera.newSpool = report.Spool
 	}
 	camera.hasCopiedSpool = camera.hasCopiedSpool || report.HasCopiedSpool
-	if pair := camera.record.Configuration; report.HasWaitingViewer {
+	if current.IsSameAs(report.Record.Configuration) {
+		c.advanceEpoch(camera, report.PromisedEpoch)
+	}
+	if report.HasWaitingViewer {
 		camera.status.Demand |= media.DemandWatched
-	} else if pair == report.Record.Configuration {
+	} else if camera.record.Configuration == report.Record.Configuration {
 		if camera.status = report.Status; report.IsUnserved {
 			camera.isSending = true
 			c.evacuateCamera(camera)
 		}
-		if report.Status.IsSealed {
-			c.sealLocally(camera, pair.Epoch)
+		if report.IsOwnerMissed {
+			camera.ownerMissedUntil = now.Add(proposalLifetime)
 		}
-		if report.MinEpoch > pair.Epoch {
-			pair.Epoch = report.MinEpoch
-			camera.requestedConfiguration, camera.requestedReason = pair, ReasonRenewal
+		if report.MinEpoch > camera.record.Epoch && camera.record.Owner == c.self {
+			camera.minEpoch = report.MinEpoch
 		}
 	}
 	c.evaluateCamera(camera)

@@ -4,115 +4,232 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
+// A node seals a configuration by applying a later record. If its process is not the one that the configuration names, it can only
+// be a later one, and a restart is a seal. A configuration has ended when all but one of its members have sealed it.
 const (
-	// sealTimeout is how long both members may be silent before their epoch is replaced unsealed.
+	// sealTimeout is how long two members may be silent before nobody waits for the end of their configuration any more.
 	sealTimeout       = time.Second
 	sealRetryInterval = 200 * time.Millisecond
+	// sealRelayDelay is how long the other members leave the requests to the owner, which may be cut off from an old member.
+	sealRelayDelay = 2 * sealRetryInterval
+	// previousLifetime is how long an owner leaves ended configurations in Record.Previous. The next change often removes them before.
+	previousLifetime = 10 * time.Second
 )
 
-// sealLocally guarantees that this process serves no epoch of the camera up to epoch, even one whose
-// record it has yet to receive. Records name processes, so the guarantee survives a restart.
-func (c *Coordinator) sealLocally(camera *cameraState, epoch media.Epoch) {
-	if epoch <= camera.sealedEpoch {
-		return
-	}
-	camera.sealedEpoch, camera.sealedAt = epoch, c.now
-	if camera.record != nil && camera.record.Epoch <= epoch {
-		c.emitUpdate(camera)
+// seals is what this process knows about the configurations that a camera's record lists.
+type seals struct {
+	// sealedBefore holds, for nodes of those configurations, the first epoch of the latest configuration that each has applied.
+	sealedBefore map[mesh.NodeID]media.Epoch
+	// endedEpochs are the first epochs of those that have ended.
+	endedEpochs []media.Epoch
+	// firstSealRequestAt is zero until this process has asked for seals under the current configuration.
+	firstSealRequestAt, nextSealRequestAt media.Instant
+	// awaitsSeals is the last Update.IsWaiting.
+	awaitsSeals bool
+}
+
+func (s *seals) hasEnded(listed record.Configuration) bool {
+	return slices.Contains(s.endedEpochs, listed.GetFirstEpoch())
+}
+
+func (s *cameraState) hasPreviousEnded() bool {
+	return !slices.ContainsFunc(s.record.Previous, func(listed record.Configuration) bool { return !s.hasEnded(listed) })
+}
+
+// listUnsealedMembers returns the members of a listed configuration whose nodes are not known to have sealed it.
+func (c *Coordinator) listUnsealedMembers(camera *cameraState, listed record.Configuration) []mesh.Member {
+	return slices.DeleteFunc(listed.ListMembers(), func(member mesh.Member) bool {
+		return member.Node == c.self.Node || camera.sealedBefore[member.Node] >= listed.GetEndEpoch()
+	})
+}
+
+// noteSeals takes the seals and the ended configurations of a notice of the node from.
+func (c *Coordinator) noteSeals(camera *cameraState, from mesh.NodeID, received *notice) {
+	for _, listed := range slices.Concat(camera.record.Previous, camera.record.Unsealed) {
+		switch {
+		case camera.hasEnded(listed):
+		case slices.Contains(received.EndedEpochs, listed.GetFirstEpoch()):
+			camera.endedEpochs = append(camera.endedEpochs, listed.GetFirstEpoch())
+		case listed.HasNode(from) && camera.sealedBefore == nil:
+			camera.sealedBefore = map[mesh.NodeID]media.Epoch{from: received.FirstEpoch}
+		case listed.HasNode(from):
+			camera.sealedBefore[from] = max(camera.sealedBefore[from], received.FirstEpoch)
+		}
 	}
 }
 
-// sealAndCommit seals the epochs that camera.proposal ends, if it ends any, and then queues the commit.
-func (c *Coordinator) sealAndCommit(camera *cameraState) {
-	current, proposal := camera.record, camera.proposal
-	camera.endingPairs, camera.sealDeadline = nil, c.now
-	switch {
-	case current.Configuration == proposal.Configuration:
-	case c.canMoveWithoutSeal(camera):
-		proposal.Previous = record.ConfigurationList{current.Configuration}
-	default:
-		proposal.Previous = nil
-		for _, pair := range current.ListRunningConfigurations() {
-			if pair == current.Configuration || !c.hasPreviousEnded(camera) {
-				c.startSeal(camera, pair)
+// concludeEnds adds the listed configurations that have ended to camera.endedEpochs. A member tells the others, which need to know it
+// for a takeover. A node that was removed from the cluster no longer serves it, so it needs no seal if no other node does.
+func (c *Coordinator) concludeEnds(camera *cameraState) {
+	current := camera.record
+	if current == nil || !current.HasUnendedConfigurations() {
+		camera.sealedBefore, camera.endedEpochs = nil, nil
+		return
+	}
+	var ended []media.Epoch
+	for _, listed := range slices.Concat(current.Previous, current.Unsealed) {
+		if !camera.hasEnded(listed) {
+			unsealed := c.listUnsealedMembers(camera, listed)
+			if len(unsealed) > 1 && (current.Revision > c.observedRevision || !c.areRemoved(unsealed)) {
+				continue
+			}
+			if current.HasMember(c.self) {
+				c.notifyMembers(camera, noticeOptions{})
 			}
 		}
+		ended = append(ended, listed.GetFirstEpoch())
 	}
-	if len(camera.endingPairs) == 0 {
-		c.queueCommit(camera)
-		return
-	}
-	camera.phase = phaseSealing
-	c.sealingCameras = append(c.sealingCameras, camera)
-	c.requestSeals(camera)
+	camera.endedEpochs = ended
 }
 
-// canMoveWithoutSeal reports whether the current epoch may run until the proposal is committed, so that a
-// loss of the quorum in between does not stop a working camera.
-func (c *Coordinator) canMoveWithoutSeal(camera *cameraState) bool {
-	return (camera.reason == ReasonHandOver || camera.reason == ReasonRebalance) &&
-		camera.record.HasMember(camera.proposal.Owner) && c.hasPreviousEnded(camera)
+func (c *Coordinator) areRemoved(members []mesh.Member) bool {
+	return !slices.ContainsFunc(members, func(member mesh.Member) bool { return c.view.Node(member.Node) != nil })
 }
 
-// hasPreviousEnded reports whether the epoch of Record.Previous, if any, is known to have stopped. The owner stops it by
-// applying the record, and a replica is synchronized only after that.
-func (c *Coordinator) hasPreviousEnded(camera *cameraState) bool {
-	current := camera.record
-	return len(current.Previous) == 0 || current.Owner == c.self || current.Replica == c.self && camera.status.IsSynchronized
+// isInChargeOf reports whether this process maintains the records of subcluster: as one of its nodes, or as a voter if it has none.
+func (c *Coordinator) isInChargeOf(subcluster control.SubclusterID) bool {
+	own := c.view.Node(c.self.Node)
+	return own != nil && (subcluster == own.Info.Subcluster || own.Info.Voter && !c.view.HasServingNode(subcluster))
 }
 
-func (c *Coordinator) startSeal(camera *cameraState, pair record.Configuration) {
-	if pair.HasNode(c.self.Node) {
-		c.sealLocally(camera, pair.Epoch)
-		return
+// needsPreviousEnded reports whether this process cannot go on while a configuration in Record.Previous may be running.
+func (c *Coordinator) needsPreviousEnded(camera *cameraState) bool {
+	return camera.record.Owner == c.self || len(camera.committedCommands) > 0
+}
+
+// getCleanupTime returns when this process takes charge of a listed configuration that no owner waits for, or media.Never. Its nodes
+// take turns, after the editor of the record.
+func (c *Coordinator) getCleanupTime(camera *cameraState, listed record.Configuration, turnDuration time.Duration) media.Instant {
+	members := listed.ListMembers()
+	if index := slices.IndexFunc(members, func(member mesh.Member) bool { return member.Node == c.self.Node }); index >= 0 {
+		return camera.epochAppliedAt.Add(time.Duration(index+1) * turnDuration)
 	}
-	silentSince := c.now
-	if !c.reachesAnyNode(pair) {
-		silentSince = min(c.now, max(c.getFailureTime(pair.Owner, camera.epochAppliedAt), c.getFailureTime(pair.Replica, camera.epochAppliedAt)))
+	if c.areRemoved(members) && c.isInChargeOf(camera.record.Subcluster) {
+		return c.now
 	}
-	camera.endingPairs, camera.sealDeadline = append(camera.endingPairs, pair), max(camera.sealDeadline, silentSince.Add(sealTimeout))
+	return media.Never
 }
 
+// getSealRequestTime returns from when this process asks for the seals of a listed configuration, or media.Never.
+func (c *Coordinator) getSealRequestTime(camera *cameraState, listed record.Configuration, isUnsealed bool) media.Instant {
+	switch current := camera.record; {
+	case camera.hasEnded(listed):
+		return media.Never
+	case isUnsealed:
+		return c.getCleanupTime(camera, listed, 0)
+	case c.needsPreviousEnded(camera):
+		return c.now
+	case current.HasMember(c.self):
+		return camera.epochAppliedAt.Add(sealRelayDelay)
+	case current.IsAssigned():
+		return media.Never
+	default:
+		return c.getCleanupTime(camera, listed, sealTimeout)
+	}
+}
+
+// requestSeals sends the record to the members of the listed configurations. After sealTimeout it asks only reachable nodes, and less often.
 func (c *Coordinator) requestSeals(camera *cameraState) {
-	camera.sealRetryAt = c.now.Add(sealRetryInterval)
-	for _, pair := range camera.endingPairs {
-		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
-			outgoing := c.getOrCreateOutgoing(member.Node, mesh.KindOwnership)
-			outgoing.SealRequests = append(outgoing.SealRequests, cameraEpoch{Camera: camera.id, Epoch: pair.Epoch})
+	current, hasAsked := camera.record, false
+	isRecent := camera.firstSealRequestAt == 0 || c.now < camera.firstSealRequestAt.Add(sealTimeout)
+	for index, listed := range slices.Concat(current.Previous, current.Unsealed) {
+		isUnsealed := index >= len(current.Previous)
+		if !c.checkOrSchedule(camera, max(c.getSealRequestTime(camera, listed, isUnsealed), camera.nextSealRequestAt)) {
+			continue
+		}
+		for _, member := range c.listUnsealedMembers(camera, listed) {
+			if c.isReachable(member.Node) || isRecent && !isUnsealed {
+				c.queueNotice(member.Node, camera.id, noticeOptions{needsReply: true, includesRecord: true})
+				hasAsked = true
+			}
+		}
+		if !isUnsealed && camera.firstSealRequestAt == 0 {
+			camera.firstSealRequestAt = c.now
 		}
 	}
-}
-
-// handleSealConfirmation accepts the answer of any process of a member's node. The request was sent
-// after the epoch was committed, so another process can only be a later one, and a restart is a seal.
-func (c *Coordinator) handleSealConfirmation(from mesh.NodeID, sealed cameraEpoch) {
-	camera := c.cameras[sealed.Camera]
-	if camera == nil || camera.phase != phaseSealing {
-		return
-	}
-	isConfirmed := func(pair record.Configuration) bool { return pair.Epoch == sealed.Epoch && pair.HasNode(from) }
-	if camera.endingPairs = slices.DeleteFunc(camera.endingPairs, isConfirmed); len(camera.endingPairs) == 0 {
-		c.queueCommit(camera)
+	if hasAsked {
+		if camera.nextSealRequestAt = c.now.Add(sealTimeout); isRecent && camera.firstSealRequestAt != 0 {
+			camera.nextSealRequestAt = c.now.Add(sealRetryInterval)
+		}
+		c.checkOrSchedule(camera, camera.nextSealRequestAt)
 	}
 }
 
-func (c *Coordinator) checkSealTimeouts() {
-	for _, camera := range c.sealingCameras {
+// getSealDeadline returns when a configuration that has not ended moves to Record.Unsealed, or media.Never: sealTimeout after two of
+// the members in unsealed fell silent, or after requestedAt, if that is not zero.
+func (c *Coordinator) getSealDeadline(unsealed []mesh.Member, appliedAt, requestedAt media.Instant) media.Instant {
+	silent := slices.DeleteFunc(unsealed, func(member mesh.Member) bool { return c.isReachable(member.Node) })
+	since := media.Never
+	if failureTimes := c.listFailureTimes(silent, appliedAt); len(failureTimes) > 1 {
+		since = failureTimes[1]
+	}
+	if requestedAt != 0 {
+		since = min(since, requestedAt)
+	}
+	switch {
+	case since == media.Never:
+		return media.Never
+	case c.view.ReachesMajority():
+		return since.Add(sealTimeout)
+	default: // The mesh reconnects later than the control state.
+		return max(since.Add(sealTimeout), c.outage.endedAt.Add(recoveryDelay))
+	}
+}
+
+// getListedSealDeadline is getSealDeadline for the camera's current configuration, or one in Record.Previous.
+func (c *Coordinator) getListedSealDeadline(camera *cameraState, listed record.Configuration) media.Instant {
+	if listed == camera.record.Configuration {
+		return c.getSealDeadline(c.listUnsealedMembers(camera, listed), camera.epochAppliedAt, 0)
+	}
+	return c.getSealDeadline(c.listUnsealedMembers(camera, listed), camera.epochAppliedAt, camera.firstSealRequestAt)
+}
+
+// shouldUpdateLists reports whether this process commits updateLists although nothing else changes.
+func (c *Coordinator) shouldUpdateLists(camera *cameraState) bool {
+	current, dueAt := camera.record, media.Never
+	for _, listed := range current.Unsealed {
+		if camera.hasEnded(listed) {
+			dueAt = min(dueAt, c.getCleanupTime(camera, listed, 0))
+		}
+	}
+	for _, listed := range current.Previous {
 		switch {
-		case camera.phase != phaseSealing:
-		case camera.record == nil || camera.record.Revision != camera.proposal.Revision:
-			c.finishChange(camera)
-		case c.now >= camera.sealDeadline:
-			camera.proposal.Unsealed = append(camera.proposal.Unsealed, camera.endingPairs...)
-			c.queueCommit(camera)
-		case c.now >= camera.sealRetryAt:
-			c.requestSeals(camera)
+		case !camera.hasEnded(listed):
+			if c.needsPreviousEnded(camera) {
+				dueAt = min(dueAt, c.getListedSealDeadline(camera, listed))
+			}
+		case len(camera.committedCommands) > 0:
+			return true
+		case current.Owner == c.self:
+			dueAt = min(dueAt, camera.epochAppliedAt.Add(previousLifetime))
+		case !current.IsAssigned():
+			dueAt = min(dueAt, c.getCleanupTime(camera, listed, sealTimeout))
 		}
 	}
-	c.sealingCameras = slices.DeleteFunc(c.sealingCameras, func(camera *cameraState) bool { return camera.phase != phaseSealing })
+	return c.checkOrSchedule(camera, dueAt)
+}
+
+// updateLists sets the lists of next, which is to follow the camera's record: it adds the configuration that next replaces,
+// removes those that have ended, and moves the overdue ones to Unsealed.
+func (c *Coordinator) updateLists(camera *cameraState, next *record.Record) {
+	running := camera.record.Previous
+	if !next.IsSameAs(camera.record.Configuration) {
+		running = camera.record.ListRunningConfigurations()
+	}
+	next.Previous, next.Unsealed = nil, slices.DeleteFunc(next.Unsealed, camera.hasEnded)
+	for _, listed := range running {
+		switch {
+		case camera.hasEnded(listed):
+		case c.now >= c.getListedSealDeadline(camera, listed):
+			next.Unsealed = append(next.Unsealed, listed)
+		default:
+			next.Previous = append(next.Previous, listed)
+		}
+	}
 }

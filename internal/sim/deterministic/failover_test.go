@@ -140,7 +140,7 @@ func TestTakeoverThatDiesAfterItsSealIsFinishedByAnotherNode(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestRevocationThatDiesAfterItsSealDoesNotStopTheCamera(t *testing.T) {
+func TestRevocationThatDiesBeforeItsCommitDoesNotStopTheCamera(t *testing.T) {
 	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 1})
 	c := s.cameras[0]
 	s.onCommitRequest = func(committer *node) {
@@ -154,7 +154,7 @@ func TestRevocationThatDiesAfterItsSealDoesNotStopTheCamera(t *testing.T) {
 	}
 	s.runFor(2 * time.Second)
 	assert.False(t, c.getRecord().Revoked)
-	assert.EqualValues(t, 1, s.summary.EpochChanges)
+	assert.Zero(t, s.summary.EpochChanges)
 	assert.Zero(t, s.summary.Gaps)
 	requireRecovery(t, s)
 }
