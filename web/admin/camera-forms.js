@@ -1,11 +1,14 @@
-import { createElement } from "../lib/dom.js";
+import { createElement, showToast } from "../lib/dom.js";
 import { formatDateTime } from "../lib/format.js";
 import { requestChange, requestJSON } from "../lib/request.js";
 import { createGroupField } from "./camera-groups.js";
 import { markKeysDelivered } from "./camera-keys.js";
 import { createField, createSelect, openForm, showSecret, trackEdits } from "./forms.js";
+import { addGatewayCamera, createSourceFields, showPushUrls } from "./source-forms.js";
 
 /** @typedef {import("./cameras.js").Camera} Camera */
+
+const SOURCE_LABELS = { agent: "Its own agent", push: "It pushes to a gateway (RTMPS, SRT, WHIP)", pull: "A gateway pulls it (RTSP)" };
 
 /** @param {{name: string, stream_key: string, pending?: boolean}} key */
 function showStreamKey({ name, stream_key: secret, pending }) {
@@ -26,14 +29,24 @@ function createCameraFields(camera) {
 /** @param {() => void} onChange */
 export function openAddForm(onChange) {
   const { fields, readValues } = createCameraFields({ name: "", group: "" });
+  const kind = createSelect(SOURCE_LABELS);
+  const sourceRegion = createElement("div", { hidden: true });
+  /** @type {ReturnType<typeof createSourceFields> | undefined} */
+  let source;
+  kind.onchange = () => {
+    sourceRegion.hidden = kind.value === "agent";
+    sourceRegion.replaceChildren((source ??= createSourceFields(undefined)).element);
+    source.setKind(kind.value);
+  };
   const submit = async () => {
+    if (kind.value !== "agent") return addGatewayCamera({ ...readValues(), ...source?.readValues() }).then(onChange);
     const { added } = await requestJSON("POST", "/cameras", { cameras: [readValues()] }).catch((error) => {
       throw new Error(error.rows?.[0]?.message ?? error.message);
     });
     showStreamKey(added[0]);
     onChange();
   };
-  openForm({ title: "Add camera", submitText: "Add", submit }, ...fields);
+  openForm({ title: "Add camera", submitText: "Add", submit }, ...fields, createField("Video source", kind), sourceRegion);
 }
 
 /**
@@ -53,7 +66,18 @@ export function openEditForm(camera, onChange) {
  * @param {() => void} onChange
  */
 export function openRotateForm(camera, onChange) {
-  const submit = () => requestChange("POST", `/cameras/${camera.id}/rotate`, undefined, camera.revision).then(showStreamKey).finally(onChange);
+  /** @param {(key: any) => void} showKey */
+  const rotateKey = (showKey) => requestChange("POST", `/cameras/${camera.id}/rotate`, undefined, camera.revision).then(showKey).finally(onChange);
+  if (camera.gateway?.kind === "pull") {
+    const submit = () => rotateKey(() => showToast(`A gateway connects to ${camera.name} within seconds.`));
+    return openForm({ title: `Resume ${camera.name}`, submitText: "Resume", submit }, "This ends the camera's revocation, and gateways pull it again.");
+  }
+  if (camera.gateway) {
+    return openForm({ title: `New URLs for ${camera.name}`, submitText: "Issue URLs", submit: () => rotateKey(showPushUrls) },
+      camera.state === "revoked" && createElement("p", { className: "warning-text" }, "This camera is revoked. New URLs end its revocation."),
+      "The present URLs stop working at once. The camera cannot stream until it has a new one.");
+  }
+  const submit = () => rotateKey(showStreamKey);
   openForm({ title: `New key for ${camera.name}`, submitText: "Issue key", submit },
     camera.state === "revoked" && createElement("p", { className: "warning-text" }, "This camera is revoked. A new key ends its revocation."),
     "The camera cannot stream until it has the new key. It keeps its unsent footage and uploads it then.");

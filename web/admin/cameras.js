@@ -13,15 +13,18 @@ import {
 } from "./elements.js";
 import { restoreFilters } from "./filters.js";
 import { createField, createSelect } from "./forms.js";
+import { openSourceForm } from "./source-forms.js";
 import { openCameraUploadForm } from "./upload-forms.js";
 
 /**
+ * @import { Position } from "../console/camera-search.js"
  * @typedef {object} Camera
  * @property {number} id
  * @property {string} revision That of the list from which it is.
  * @property {string} name
  * @property {string} group
  * @property {keyof typeof CAMERA_STATES} state
+ * @property {{kind: keyof typeof SOURCE_LABELS, holder?: string, source_delay?: string, position?: Position}} [gateway]
  * @property {boolean} [awaiting_key]
  * @property {boolean} [awaiting_approval]
  * @property {string} [source_error]
@@ -47,6 +50,8 @@ function createStateBadge(camera) {
   const { label, color } = describeState(camera);
   return createBadge(label, color === "text-muted" ? "" : color);
 }
+
+const SOURCE_LABELS = { push: "Pushes to", pull: "Pulled by", caller: "Phone, through" };
 
 const OVERRIDE_LABELS = {
   upload_within: "footage is older than its limit", spool_half_full: "the spool is half full",
@@ -81,7 +86,7 @@ export const CAMERA_COLUMNS = {
     camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
     camera.audio_error && createElement("small", { className: "error" }, `Audio: ${camera.audio_error}`),
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
-  Agent: (camera) => camera.agent_version,
+  Agent: ({ gateway, agent_version: version }) => (gateway ? `${SOURCE_LABELS[gateway.kind]} ${gateway.holder ?? "a gateway"}` : version),
   "Last contact": (camera) => createTime(camera.last_contact),
   Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0)
   + (camera.upload_deferred && camera.backlog_bytes ? " only on the camera (one copy)" : "") + (isConnected(camera) ? "" : " at last contact"),
@@ -148,7 +153,7 @@ export function createCamerasPage({ isAdministrator }) {
 
   /** @param {Camera[]} cameras */
   function reissueUnusedKeys(cameras) {
-    const unused = cameras.filter(({ state }) => state === "never_connected");
+    const unused = cameras.filter(({ state, gateway }) => state === "never_connected" && !gateway);
     if (unused.length > 0) openReissueForm(unused, refreshAfterAction);
     else showToast("Keys are reissued for cameras that have never connected, and the list has none.");
   }
@@ -159,19 +164,23 @@ export function createCamerasPage({ isAdministrator }) {
    */
   function createCameraActions(camera) {
     const isRevoked = camera.state === "revoked";
+    const kind = camera.gateway?.kind;
+    const rotateText = kind ? { push: "New URLs", pull: isRevoked && "Resume", caller: "" }[kind] : "New key";
+    const showError = (/** @type {unknown} */ error) => showToast(formatError(error));
     return createActions(
-      camera.last_contact && createElement("a", { href: `#modems?camera=${camera.id}` }, "Modem history"),
+      !kind && camera.last_contact && createElement("a", { href: `#modems?camera=${camera.id}` }, "Modem history"),
       !isRevoked && camera.provisional_devices && createButton("Approve device", () => openDeviceApproval(camera, refresh), "primary"),
       !isRevoked && camera.withheld && createButton("Approve footage", () => openFootageApproval(camera, refresh), "primary"),
       isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
-      isAdministrator && createButton("Upload", () => openCameraUploadForm(camera, refresh).catch((error) => showToast(formatError(error)))),
-      isAdministrator && createButton("New key", () => openRotateForm(camera, refresh)),
+      isAdministrator && kind && kind !== "caller" && createButton("Source", () => openSourceForm(camera, refresh).catch(showError)),
+      isAdministrator && kind !== "caller" && createButton("Upload", () => openCameraUploadForm(camera, refresh).catch(showError)),
+      isAdministrator && rotateText && createButton(rotateText, () => openRotateForm(camera, refresh)),
       !isRevoked && createButton("Revoke", () => openRevokeForm([camera], refresh), "danger"),
       isRevoked && isAdministrator && createButton("Delete", () => openDeleteForm([camera], refresh), "danger"));
   }
 
   return [
-    createHeading("Cameras", "Each camera streams with its own key and belongs to one group.",
+    createHeading("Cameras", "Each camera streams with its own key or through a gateway, and belongs to one group.",
       createButton("Refresh", refresh),
       isAdministrator && reissueButton,
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),

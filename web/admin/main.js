@@ -4,6 +4,7 @@ import { createAccountPage } from "./account.js";
 import { createAuditPage } from "./audit.js";
 import { createCamerasPage } from "./cameras.js";
 import { createClusterPage } from "./cluster.js";
+import { createGatewaysPage } from "./gateways.js";
 import { createHoldsPage } from "./holds.js";
 import { createIncidentsPage } from "./incidents.js";
 import { createModemsPage } from "./modems.js";
@@ -24,6 +25,7 @@ const ROLES_BY_RANK = ["viewer", "supervisor", "administrator"];
 /** @type {{id: string, title: string, role: string, createPage: (context: PageContext) => Node[]}[]} */
 const PAGES = [
   { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
+  { id: "gateways", title: "Gateways", role: "administrator", createPage: createGatewaysPage },
   { id: "holds", title: "Legal holds", role: "supervisor", createPage: createHoldsPage },
   { id: "retention", title: "Retention", role: "supervisor", createPage: createRetentionPage },
   { id: "users", title: "Users", role: "administrator", createPage: createUsersPage },

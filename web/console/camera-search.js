@@ -14,6 +14,9 @@
  * @property {boolean} [awaiting_approval]
  * @property {string} [source_error]
  * @property {string} [agent_version]
+ * @property {{kind: string}} [gateway]
+ * @property {boolean} [source_delay_unknown]
+ * @property {{created_by?: string, expires_at: string, bound: boolean, ended_at?: string}} [caller]
  * @property {number} [rate_limit_kbps]
  * @property {"policy" | "budget"} [upload_deferred]
  */

@@ -21,6 +21,7 @@ export const CAMERA_STATES = /** @type {const} */ ({
   offline: { label: "Offline", isConnected: false, color: "text-muted" },
   never_connected: { label: "Never connected", isConnected: false, color: "text-muted" },
   revoked: { label: "Revoked", isConnected: false, color: "danger" },
+  ended: { label: "Ended call", isConnected: false, color: "text-muted" },
 });
 
 /**
@@ -97,10 +98,22 @@ export async function findNearest(origin, count, excludedId) {
  * @param {Camera | undefined} camera
  */
 export function describeCause(camera) {
+  if (camera?.caller) return camera.state === "live" ? "" : describeCall(camera);
   if (camera?.awaiting_key) return "Waiting for its new key";
   if (camera?.awaiting_approval) return "Its new device needs approval, because nodes are unreachable";
   if (!camera || !isConnected(camera)) return "";
-  if (camera.source_error) return `${camera.source_error} (agent ${camera.agent_version})`;
+  if (camera.source_error) return camera.gateway ? camera.source_error : `${camera.source_error} (agent ${camera.agent_version})`;
   if (camera.rate_limit_kbps) return "Upload waits: watched cameras need the capacity";
   return camera.state === "weak_link" ? CAMERA_STATES.weak_link.label : "";
+}
+
+/**
+ * Returns why a caller's camera has no video, or "" for another camera.
+ * @param {Camera | undefined} camera
+ */
+export function describeCall(camera) {
+  const link = camera?.caller;
+  if (!link) return "";
+  if (link.ended_at) return Date.parse(link.ended_at) >= Date.parse(link.expires_at) ? "The link has expired" : "The link was ended";
+  return link.bound ? "Waiting for the caller's phone" : "Waiting for the caller to open the link";
 }

@@ -3,6 +3,7 @@ import { openBookmarkForm } from "../lib/bookmark.js";
 import { getClusterTime } from "../lib/clock.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
+import { createCallerLink } from "./caller-link.js";
 import { describeFixAge, findNearest } from "./camera-state.js";
 import { focusTimeInput } from "./controls.js";
 import { openExportDialog } from "./export-dialog.js";
@@ -106,6 +107,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
   const { directory, layout } = model;
   return {
     focusSearch: defineCommand("Find a camera", "/", () => cameraPanel.focusSearch()),
+    createCallerLink: defineCommand("Ask a caller for video", "v", () => createCallerLink(model)),
     selectPrevious: defineCommand("Select the previous feed", "[", () => layout.selectAdjacent(-1)),
     selectNext: defineCommand("Select the next feed", "]", () => layout.selectAdjacent(1)),
     addNearest: defineCommand("Add the nearest cameras", "n", () => (model.playback.position === undefined ? addNearestNow(model, cameraPanel) : addNearestThen(model))),

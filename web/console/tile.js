@@ -3,6 +3,7 @@ import { setCameraName } from "../lib/camera-name.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatTime, splitDateTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
+import { openCallerDialog } from "./caller-link.js";
 import { describeCause } from "./camera-state.js";
 import { createCommandButton } from "./controls.js";
 import { LinkCharts } from "./link-charts.js";
@@ -42,10 +43,11 @@ export class Tile {
   #charts;
   #mark = createElement("span", { className: "mark", role: "status" });
   #markExpiry = new MarkExpiry();
-  #quality = createElement("span", { className: "quality", hidden: true }, "low quality");
+  #quality = createElement("span", { className: "quality", hidden: true });
   #alertBadge = createElement("span", { className: "alert-badge", hidden: true }, "Alert");
   #soundButton;
   #delayButton;
+  #callerButton = createElement("button", { type: "button", className: "tile-caller", hidden: true });
   #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
   #name = createElement("h3");
   #warning = createElement("p", { className: "tile-warning" });
@@ -72,6 +74,7 @@ export class Tile {
     this.#delayButton = createCommandButton("lightning", commands.toggleLowestDelay);
     for (const button of [this.#soundButton, this.#delayButton]) button.classList.add("tile-toggle");
     this.#delayButton.classList.add("live-only");
+    this.#callerButton.onclick = () => openCallerDialog(model, cameraId);
     const buttons = createElement("div", { className: "tile-buttons" },
       createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
@@ -79,7 +82,7 @@ export class Tile {
     this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
       createElement("header", {}, this.#mark, this.#markExpiry.element, this.#quality, this.#name, buttons),
       createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning, this.#alertBadge),
-      createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#delayButton, this.#soundButton));
+      createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#callerButton, this.#delayButton, this.#soundButton));
     // Capturing selects the tile before a button runs its command on the selected camera.
     this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
     ignoreRevealingTap(this.element, buttons);
@@ -115,20 +118,27 @@ export class Tile {
     this.element.classList.toggle("has-warning", warning !== "");
     this.element.classList.toggle("has-picture", picture !== undefined);
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
-    this.#quality.toggleAttribute("hidden", !picture?.isLowRate);
     this.#alertBadge.toggleAttribute("hidden", !hasOpenAlert(this.#cameraId));
     const camera = this.#model.directory.getCamera(this.#cameraId);
     const isRevoked = mark === "offline" && camera?.state === "revoked";
-    setText(this.#mark, isRevoked ? "revoked" : mark);
+    // A caller's tile has no fault to show before the caller consents, or after the link has ended.
+    const callStage = mark === "replay" || mark === "live" || !camera?.caller ? "" : camera.caller.ended_at ? "ended" : camera.caller.bound ? "" : "waiting";
+    this.element.classList.toggle("is-idle", callStage !== "");
+    this.#callerButton.toggleAttribute("hidden", !camera?.caller || Boolean(camera.caller.ended_at));
+    setText(this.#callerButton, camera?.caller?.bound ? "End…" : "Link…");
+    const qualifiers = [mark === "live" && camera?.source_delay_unknown && "delay not known", picture?.isLowRate && "low quality"].filter(Boolean);
+    this.#quality.toggleAttribute("hidden", qualifiers.length === 0);
+    setText(this.#quality, qualifiers.join(" · "));
+    setText(this.#mark, isRevoked ? "revoked" : callStage || mark);
     setCameraName(this.#name, this.#model.directory.getName(this.#cameraId), this.#model.directory.listWallNames());
     const cause = warning && mark !== "replay" ? describeCause(camera) : "";
-    setText(this.#warning, isRevoked ? "Key revoked" : `${cause}\n${warning}`.trim());
+    setText(this.#warning, isRevoked ? "Key revoked" : callStage ? cause : `${cause}\n${warning}`.trim());
     setText(this.#date, dateText);
     const [, clockText, zoneText] = /^(.*:\d\d)?(.*)$/s.exec(timeText) ?? [];
     setText(this.#timeOfDay, clockText ?? "");
     this.#timeOfDay.classList.toggle("estimated", Boolean(picture?.isTimeEstimated));
     setText(this.#zone, picture?.isTimeEstimated ? `${zoneText} (estimated)` : zoneText);
-    setText(this.#detail, detail);
+    setText(this.#detail, camera?.source_delay_unknown && mark === "live" ? detail.replace("Delay", "Since the gateway") : detail);
   }
 
   toggleCharts() {

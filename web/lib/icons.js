@@ -16,6 +16,7 @@ const ICON_PATHS = {
   map: "M3 6l6-2 6 2 6-2v14l-6 2-6-2-6 2zM9 4v14M15 6v14",
   minus: "M5 12h14",
   pause: "M8 5v14M16 5v14",
+  phone: "M8 2h8a1.5 1.5 0 011.5 1.5v17A1.5 1.5 0 0116 22H8a1.5 1.5 0 01-1.5-1.5v-17A1.5 1.5 0 018 2zM11 18h2",
   play: "M7 5l12 7-12 7z",
   plus: "M5 12h14M12 5v14",
   rewind: "M20 6l-8 6 8 6zM11 6l-8 6 8 6z",
