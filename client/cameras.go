@@ -25,7 +25,7 @@ const (
 
 // IsConnected reports whether a camera in state s is known to be in contact with the cluster.
 func (s CameraState) IsConnected() bool {
-	return s != CameraUnknown && s != CameraOffline && s != CameraNeverConnected && s != CameraRevoked
+	return s != CameraUnknown && s != CameraOffline && s != CameraNeverConnected && s != CameraRevoked && s != CameraEnded
 }
 
 // Camera is a registered camera and its latest state.
@@ -36,6 +36,8 @@ type Camera struct {
 	State CameraState `json:"state"`
 	// Gateway is set for a camera that has no agent of its own.
 	Gateway *GatewaySource `json:"gateway,omitempty"`
+	// Caller is set for a caller's phone.
+	Caller *CallerStatus `json:"caller,omitempty"`
 	// SourceDelayUnknown means that the age of the video omits the delay before the gateway, which nothing bounds.
 	SourceDelayUnknown bool `json:"source_delay_unknown,omitempty"`
 	// AwaitingKey means that the camera is offline because no device has used its new key.

@@ -92,6 +92,25 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Stream all matching audit events as CSV.
       x-role: administrator
+  /api/v1/caller-links:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CallerLinkRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CallerLink"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a camera for a caller's phone, and return the link that the caller opens. The link is not shown again.
+      x-role: viewer
   /api/v1/camera-view:
     get:
       responses:
@@ -296,6 +315,21 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Accept the footage that a camera captured while its key was revoked.
       x-role: supervisor
+  /api/v1/cameras/{id}/end-link:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Camera"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: End a caller's link and its video. The footage remains.
+      x-role: viewer
   /api/v1/cameras/{id}/events:
     get:
       parameters:
@@ -699,6 +733,25 @@ paths:
           $ref: "#/components/responses/Error"
       security: []
       summary: Bind a gateway's credential to its enrolment token. Gateways call this.
+  /api/v1/gateway/phone-requests:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/PhoneRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PhoneResponse"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: For gateways. Read, claim or end a link for a caller's phone.
+      x-role: gateway
   /api/v1/gateway/reports:
     post:
       requestBody:
@@ -1726,7 +1779,7 @@ components:
         format: date-time
         type: string
     query.state:
-      description: live, standby, weak_link, rate_limited, no_video, unknown, offline, never_connected or revoked, or several with commas.
+      description: live, standby, weak_link, rate_limited, no_video, unknown, offline, never_connected, revoked or ended, or several with commas. An ended call is listed only by its state, name or search.
       in: query
       name: state
       schema:
@@ -1974,6 +2027,55 @@ components:
         - events
         - action_labels
       type: object
+    CallerLink:
+      properties:
+        camera:
+          type: integer
+        expires_at:
+          format: date-time
+          type: string
+        group:
+          type: string
+        name:
+          type: string
+        qr_code:
+          type: string
+        url:
+          type: string
+      required:
+        - camera
+        - name
+        - group
+        - url
+        - expires_at
+        - qr_code
+      type: object
+    CallerLinkRequest:
+      properties:
+        group:
+          type: string
+        label:
+          type: string
+        lifetime_s:
+          type: integer
+      type: object
+    CallerStatus:
+      properties:
+        bound:
+          type: boolean
+        created_by:
+          type: string
+        ended_at:
+          format: date-time
+          type: string
+        expires_at:
+          format: date-time
+          type: string
+      required:
+        - created_by
+        - expires_at
+        - bound
+      type: object
     Camera:
       properties:
         agent_version:
@@ -1988,6 +2090,8 @@ components:
           type: integer
         backlog_orphaned_on:
           type: integer
+        caller:
+          $ref: "#/components/schemas/CallerStatus"
         gateway:
           $ref: "#/components/schemas/GatewaySource"
         group:
@@ -2044,6 +2148,7 @@ components:
             - offline
             - never_connected
             - revoked
+            - ended
           type: string
         upload_deferred:
           type: string
@@ -2079,6 +2184,8 @@ components:
           type: integer
         bitrate_target_kbps:
           type: integer
+        caller:
+          $ref: "#/components/schemas/CallerStatus"
         epoch:
           type: integer
         gateway:
@@ -2151,6 +2258,7 @@ components:
             - offline
             - never_connected
             - revoked
+            - ended
           type: string
         upload_deferred:
           type: string
@@ -2465,6 +2573,7 @@ components:
             - offline
             - never_connected
             - revoked
+            - ended
           type: string
         time:
           format: date-time
@@ -3264,6 +3373,30 @@ components:
       required:
         - current_password
         - new_password
+      type: object
+    PhoneRequest:
+      properties:
+        action:
+          type: string
+        address:
+          type: string
+        link:
+          type: string
+        phone:
+          type: string
+      required:
+        - action
+        - link
+        - phone
+      type: object
+    PhoneResponse:
+      properties:
+        push_secret:
+          type: string
+        state:
+          type: string
+      required:
+        - state
       type: object
     Place:
       properties:

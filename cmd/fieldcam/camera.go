@@ -53,7 +53,7 @@ func newCameraListCommand() *cobra.Command {
 	flags.StringVar(&filter.Search, "search", "", "only names or groups that contain `text`")
 	flags.StringVar(&filter.Group, "group", "", "only this `group`")
 	addChoiceFlag(command, &filter.State, "state", "only this `state`",
-		"live", "standby", "weak_link", "rate_limited", "no_video", "unknown", "offline", "never_connected", "revoked")
+		"live", "standby", "weak_link", "rate_limited", "no_video", "unknown", "offline", "never_connected", "revoked", "ended")
 	addDurationFlag(command, &filter.SilentFor, "silent-for", "only cameras with no contact for this `duration`, such as 10m or 7d")
 	flags.Int64Var(&filter.MinBacklogBytes, "min-backlog-bytes", 0, "only cameras with at least this many `bytes` to upload")
 	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")

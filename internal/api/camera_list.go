@@ -47,6 +47,9 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	search, group := textmatch.Fold(c.query.readString("search")), strings.ToLower(c.query.readString("group"))
 	states := readParameter(&c.query, "state", fmt.Sprintf("one of %q, or several with commas", directory.CameraStates), parseStates)
 	filters := s.readStatusFilters(&c.query, states)
+	if name == "" && search == "" && states == nil {
+		filters = append(filters, func(camera *directory.Summary) bool { return camera.GetState() != client.CameraEnded })
+	}
 	getKey := cameraOrders[readChoice(&c.query, "sort", slices.Sorted(maps.Keys(cameraOrders)))]
 	if origin := readParameter(&c.query, "near", "latitude,longitude in degrees", parsePoint); origin != nil {
 		if c.query.values.Get("sort") != "" {

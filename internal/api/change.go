@@ -68,7 +68,7 @@ func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op,
 	for _, op := range ops {
 		if event, isObject := ch.describeOp(op); isObject {
 			// No earlier request can name the ID of a new camera.
-			if events = append(events, event); event.Action != "camera.add" {
+			if events = append(events, event); event.Action != "camera.add" && event.Action != createLinkAction {
 				keys = append(keys, op.Key)
 			}
 		}

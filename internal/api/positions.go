@@ -105,7 +105,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	}
 	search := c.newEvent("positions.search", nil, formatSearch(period, area))
 	s.Audit.Record(search)
-	checked := s.Fleet.ListCameras()
+	checked := slices.DeleteFunc(slices.Clone(s.Fleet.ListCameras()), func(camera *fleet.Camera) bool { return camera.IsCallOutside(period) })
 	if incompleteMode == "none" {
 		checked = nil
 	}

@@ -146,6 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	supervisor.Go(func() { s.auditPendingCommits(serving) })
 	supervisor.Go(func() { s.auditInterruptedExports(serving) })
 	supervisor.Go(func() { s.superviseViewings(serving) })
+	supervisor.Go(func() { s.superviseCallerLinks(serving) })
 	for range fetchWorkerCount {
 		supervisor.Go(func() { s.commitFetches(serving) })
 	}

@@ -225,7 +225,7 @@ func (d *Directory) sweepRows() {
 	}
 	for _, camera := range cameras[d.sweepOffset:min(d.sweepOffset+sweepSize, len(cameras))] {
 		if known := d.rows.rows[camera.ID]; known == nil || known.camera != camera ||
-			known.LastContact == 0 && d.summarizeCamera(camera.ID, known.owned) != known.Summary {
+			known.LastContact == 0 && adjustForEndedCall(camera, d.summarizeCamera(camera.ID, known.owned)) != known.Summary {
 			d.replaceRow(camera)
 		}
 	}

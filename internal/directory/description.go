@@ -23,7 +23,7 @@ const (
 // CameraStates lists every state, the working ones first.
 var CameraStates = []client.CameraState{
 	client.CameraLive, client.CameraStandby, client.CameraWeakLink, client.CameraRateLimited, client.CameraNoVideo,
-	client.CameraUnknown, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
+	client.CameraUnknown, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked, client.CameraEnded,
 }
 
 func findStateIndex(state client.CameraState) int { return slices.Index(CameraStates, state) }
@@ -160,6 +160,7 @@ func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) 
 	// Until a session's details arrive, the delay is not known either.
 	description.SourceDelayUnknown = camera.Source != nil && (status.Agent.Details == nil || status.Agent.Details.IsDelayUnknown)
 	description.State, description.AwaitingKey = d.classifyCamera(camera.ID, observed, owned, shared)
+	describeCaller(&description, camera.GetCallerLink())
 	if owned != nil {
 		description.Withheld = owned.Withheld
 		for _, spool := range owned.ProvisionalSpools {

@@ -164,7 +164,7 @@ func TestOverviewHasTheShortestSpoolTimeAndTheCamerasPastTheirBudget(t *testing.
 	overview := f.nodes[0].answerFollow(followRequest{NeedsOverview: true}).Overview
 	assert.InDelta(t, 191, overview.SpoolMinutes, 1)
 	assert.Equal(t, map[string]CameraSample{"patrol": {Count: 1, IDs: []media.CameraID{4}}}, overview.OverBudget)
-	assert.Equal(t, Totals{CountByState: [9]int{4}, BacklogBytes: 75, DeferringCount: 1, DeferredBytes: 70}, *overview.Totals)
+	assert.Equal(t, Totals{CountByState: [10]int{4}, BacklogBytes: 75, DeferringCount: 1, DeferredBytes: 70}, *overview.Totals)
 }
 
 func TestConnectedCameraWithoutVideoIsClassifiedByItsCause(t *testing.T) {

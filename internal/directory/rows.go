@@ -63,7 +63,7 @@ type group struct {
 // Totals sums the cameras of some groups.
 type Totals struct {
 	// CountByState is indexed like CameraStates.
-	CountByState [9]int
+	CountByState [10]int
 	// DeferredBytes is the part of BacklogBytes that is on the DeferringCount cameras that defer their uploads.
 	FullSpoolCount, DeferringCount int
 	BacklogBytes, DeferredBytes    int64
@@ -105,7 +105,9 @@ type rowSet struct {
 	// limited has the rows with a finite spoolMinutes, and overBudget those with a modem past its budget.
 	limited, overBudget map[*row]struct{}
 	// sorted has the rows in the order of the registry's list.
-	sorted     []*row
+	sorted []*row
+	// current is sorted without the ended calls.
+	current    []*row
 	isUnsorted bool
 }
 
@@ -131,6 +133,7 @@ func (s *rowSet) putRow(camera *fleet.Camera, next Summary) *row {
 }
 
 func (s *rowSet) setSummary(known *row, next Summary) {
+	next = adjustForEndedCall(known.camera, next)
 	s.version++
 	known.group.totals.addSummary(&known.Summary, -1)
 	known.group.totals.addSummary(&next, 1)
@@ -236,6 +239,7 @@ func (s *rowSet) sortRows(cameras []*fleet.Camera) {
 			s.sorted = append(s.sorted, known)
 		}
 	}
+	s.current = slices.DeleteFunc(slices.Clone(s.sorted), func(known *row) bool { return known.camera.IsEndedCall() })
 }
 
 // groupFilter is the set of the groups that a caller may see. It is nil for all groups.

@@ -54,7 +54,7 @@ func (s *rowSet) searchRows(search client.CameraSearch, filter groupFilter) clie
 	}
 	for _, candidate := range s.groups {
 		if filter.allows(candidate) {
-			page.TotalCount += candidate.cameraCount
+			page.TotalCount += candidate.cameraCount - candidate.totals.CountByState[endedState]
 		}
 	}
 	return page
@@ -69,12 +69,13 @@ func (s *rowSet) listMatches(search client.CameraSearch, filter groupFilter) (ma
 		}
 	}
 	if len(words) == 0 && filter == nil && search.Group == "" && search.State == "" && search.MinBacklogBytes == 0 {
-		return s.sorted
+		return s.current
 	}
 	state, onlyGroup := findStateIndex(search.State), s.groups[search.Group]
 	for _, candidate := range s.sorted {
 		if search.Group != "" && candidate.group != onlyGroup || search.State != "" && int(candidate.state) != state ||
-			candidate.BacklogBytes < search.MinBacklogBytes || !filter.allows(candidate.group) {
+			candidate.BacklogBytes < search.MinBacklogBytes || !filter.allows(candidate.group) ||
+			search.State == "" && len(words) == 0 && candidate.camera.IsEndedCall() {
 			continue
 		}
 		if !slices.ContainsFunc(words, candidate.lacksWord) {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -76,6 +77,12 @@ func (c *Camera) GetCallerLink() *CallerLink {
 func (c *Camera) IsEndedCall() bool {
 	link := c.GetCallerLink()
 	return link != nil && link.EndedAt != 0
+}
+
+// IsCallOutside reports whether c is a caller's camera whose link was not open at any time of period.
+func (c *Camera) IsCallOutside(period media.TimeRange) bool {
+	link := c.GetCallerLink()
+	return link != nil && !period.Overlaps(media.TimeRange{Start: c.CreatedAt, End: cmp.Or(link.EndedAt, link.ExpiresAt)})
 }
 
 // NewCallerCamera is one requested link.
