@@ -39,7 +39,7 @@ func (c *controlStore) isAvailableTo(n *node) bool {
 	balance := 0
 	for _, voter := range c.sim.nodes {
 		switch {
-		case !voter.info.Voter:
+		case !voter.info.Voter || voter.isRemoved:
 		case voter.isRunning() && n.isConnectedTo(voter):
 			balance++
 		default:

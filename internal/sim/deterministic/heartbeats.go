@@ -90,6 +90,9 @@ func (p *process) updatePeerStates() {
 		}
 		peer := session.peer
 		session.updateState(p.sim.now, peer.process == nil && !peer.isPoweredOff && p.node.isConnectedTo(peer))
+		if peer.isRemoved {
+			continue
+		}
 		if p.links = append(p.links, session.state); session.isPermanent {
 			if p.permanentLinks = append(p.permanentLinks, session.state); session.state.Reachable {
 				p.reaches = append(p.reaches, peer.info.ID)

@@ -16,6 +16,7 @@ var memberFaults = []fault{
 	{"isolate two members", 4, func(s *Simulation, _ *node) func() { return s.isolateNodes(s.drawMembers(2)...) }},
 	{"hide records from two members", 4, func(s *Simulation, _ *node) func() { return s.hideRecords(s.drawMembers(2)) }},
 	{"change key without two members", 3, (*Simulation).changeKeyWithoutTwoMembers},
+	{"remove members", 2, (*Simulation).removeMembers},
 	{"restart member at once", 3, (*Simulation).restartMember},
 
 	{"suspect each owner", 4, (*Simulation).suspectEachOwner},
@@ -28,7 +29,7 @@ var memberFaults = []fault{
 	{"stall hosts", 2, (*Simulation).stallHosts},
 
 	{"device stays with a suspected owner", 5, (*Simulation).pinDeviceToOwner},
-	{"approve spool", 1, func(s *Simulation, _ *node) func() { s.drawCamera().approveSpool(); return func() {} }},
+	{"edit", 2, func(s *Simulation, _ *node) func() { s.drawCamera().submitOtherEdit(); return func() {} }},
 	{"restore", 2, (*Simulation).restoreBackup},
 }
 
@@ -118,6 +119,19 @@ func (s *Simulation) changeKeyWithoutTwoMembers(*node) func() {
 	end := s.hideRecords(c.drawMembers(2))
 	c.changeKey()
 	return end
+}
+
+// removeMembers kills one or two members, and removes them from the cluster when the fault ends. At least three nodes remain.
+func (s *Simulation) removeMembers(*node) func() {
+	return applyToNodes(s.drawMembers(1+s.random.IntN(2)), func(n *node) func() {
+		n.killProcess(true)
+		return func() {
+			if len(s.listNodeInfos()) > max(3, len(s.nodes)-2) {
+				n.removeNode()
+			}
+			n.startProcess()
+		}
+	})
 }
 
 // restartMember restarts a member before its peers can suspect it.
@@ -239,11 +253,20 @@ func (s *Simulation) pinDeviceToOwner(*node) func() {
 	return combineEnds(append(ends, func() { device.onlyEdge = nil })...)
 }
 
-func (c *camera) approveSpool() {
-	if spools := c.getRecord().ProvisionalSpools; len(spools) > 0 {
-		c.sim.writeTrace("camera %d gets an approval of spool %d", c.id, spools[0])
-		if n := c.sim.drawNode(); n.isRunning() {
-			n.process.coordinator.SubmitEdit(n.process.getNow(), c.id, record.ApproveSpool(spools[0]), func(*record.Record, error) {})
-		}
+// submitOtherEdit ends the epoch by an approval, or by a gateway's claim or withdrawal, once. Each gateway has the agent's own
+// key, so the agent stays admitted.
+func (c *camera) submitOtherEdit() {
+	s, current := c.sim, c.getRecord()
+	delegate := record.Delegate{Gateway: record.GatewayID(1 + s.random.IntN(2)), PublicKey: current.PublicKey}
+	claim := record.Claim{Delegate: delegate, SecretDigest: current.PublicKey, Spool: current.EnrolledSpool}
+	edit := claim.NewEdit(s.getClusterTime())
+	switch {
+	case len(current.ProvisionalSpools) > 0:
+		edit = record.ApproveSpool(current.ProvisionalSpools[0])
+	case current.GetDelegation().Holder == delegate:
+		edit = record.WithdrawGateway(delegate.Gateway)
+	}
+	if n := s.drawNode(); n.isRunning() {
+		n.process.coordinator.SubmitEdit(n.process.getNow(), c.id, edit, func(*record.Record, error) {})
 	}
 }

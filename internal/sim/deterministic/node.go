@@ -19,6 +19,8 @@ type node struct {
 	process *process
 	// isPoweredOff is set if the last process ended without closing its connections.
 	isPoweredOff bool
+	// isRemoved is set once the node has left the cluster's table. It never starts again.
+	isRemoved bool
 	// links holds the outgoing link to each node, by index.
 	links []link
 	// sendDelay is added to the messages, heartbeats and datagrams of a slow node. The last of them leaves at lastSendAt.
@@ -72,7 +74,7 @@ func (n *node) transmitInOrder(transmit func()) {
 
 // startProcess starts a process unless one is running.
 func (n *node) startProcess() {
-	if n.process == nil {
+	if n.process == nil && !n.isRemoved {
 		n.sim.writeTrace("node %d starts", n.info.ID)
 		n.process = newProcess(n)
 	}

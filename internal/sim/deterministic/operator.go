@@ -93,7 +93,19 @@ func (n *node) stopGracefully(onStopped func()) {
 func (n *node) setDraining(isDraining bool) {
 	n.sim.writeTrace("node %d is draining: %v", n.info.ID, isDraining)
 	n.info.Draining = isDraining
-	for _, observer := range n.sim.nodes {
+	n.sim.announceNodeTable()
+}
+
+// removeNode models a forced removal. Each process drops its link to the node.
+func (n *node) removeNode() {
+	n.killProcess(true)
+	n.sim.writeTrace("node %d is removed", n.info.ID)
+	n.isRemoved = true
+	n.sim.announceNodeTable()
+}
+
+func (s *Simulation) announceNodeTable() {
+	for _, observer := range s.nodes {
 		if observer.process != nil {
 			observer.process.isViewStale = true
 		}

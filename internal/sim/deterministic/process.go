@@ -192,7 +192,9 @@ func (p *process) updateQuorum() {
 
 func (s *Simulation) listNodeInfos() (infos []control.NodeInfo) {
 	for _, n := range s.nodes {
-		infos = append(infos, n.info)
+		if !n.isRemoved {
+			infos = append(infos, n.info)
+		}
 	}
 	return infos
 }
