@@ -14,6 +14,7 @@ type AlarmKind string
 // The kinds of alarm.
 const (
 	AlarmNodeDown       AlarmKind = "node_down"
+	AlarmLinkCut        AlarmKind = "link_cut"
 	AlarmQuorumLost     AlarmKind = "quorum_lost"
 	AlarmNotSaving      AlarmKind = "not_saving"
 	AlarmDiskFault      AlarmKind = "disk_fault"
@@ -74,6 +75,10 @@ type NodeStatus struct {
 	DiskStalled       bool   `json:"disk_stalled,omitempty"`
 	// Degraded means that the node is much slower than the others, which have taken over its work.
 	Degraded bool `json:"degraded,omitempty"`
+	// Stalling means that the node's host pauses it far more than others, which have taken over its video.
+	Stalling bool `json:"stalling,omitempty"`
+	// BehindCutLink means that a node that is not Reachable from the one that answers is running, and reached by others.
+	BehindCutLink bool `json:"behind_cut_link,omitempty"`
 	// ClockOffsetMs is the node's wall clock minus cluster time.
 	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
 	// OwnedCameraCount is the number of cameras whose owner is this node.

@@ -32,6 +32,11 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The disks will be full within 14 days."}
+      - alert: FieldcamLinkCut
+        expr: max(fieldcam_api_alarm{kind="link_cut"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The network between two sites or two nodes is cut."}
       - alert: FieldcamNodeDegraded
         expr: max(fieldcam_api_alarm{kind="node_degraded"}) == 1
         for: 1m

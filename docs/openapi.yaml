@@ -1875,6 +1875,7 @@ components:
             - archive_comparison_overdue
             - no_index_node
             - modem_budget
+            - link_cut
           type: string
         message:
           type: string
@@ -3306,6 +3307,8 @@ components:
       properties:
         address:
           type: string
+        behind_cut_link:
+          type: boolean
         clock_offset_ms:
           type: integer
         degraded:
@@ -3337,6 +3340,8 @@ components:
         owned_camera_count:
           type: integer
         reachable:
+          type: boolean
+        stalling:
           type: boolean
         subcluster:
           type: integer

@@ -47,7 +47,7 @@ func addSiteRows(table textTable, status client.Status) {
 	for _, node := range status.Nodes {
 		totals := sites[node.FailureDomain]
 		totals.nodeCount, totals.cameraCount = totals.nodeCount+1, totals.cameraCount+node.OwnedCameraCount
-		if node.Reachable {
+		if node.Reachable || node.BehindCutLink {
 			totals.upCount++
 		}
 		sites[node.FailureDomain], hasSharedDomain = totals, hasSharedDomain || node.FailureDomain != "" && totals.nodeCount > 1
@@ -78,9 +78,9 @@ func addNodeRows(table textTable, nodes []client.NodeStatus) {
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b client.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.FailureDomain, b.FailureDomain), cmp.Compare(a.Subcluster, b.Subcluster))
 	}) {
-		state := joinConditions([]string{"up", "DOWN", "draining", "evacuated", "disk full", "disk stalled", "disk failed", "degraded"},
-			node.Reachable, !node.Reachable, node.Draining, node.Evacuated,
-			node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0, node.Degraded)
+		state := joinConditions([]string{"up", "DOWN", "link cut", "draining", "evacuated", "disk full", "disk stalled", "disk failed", "degraded", "stalling"},
+			node.Reachable || node.BehindCutLink, !node.Reachable && !node.BehindCutLink, node.BehindCutLink, node.Draining, node.Evacuated,
+			node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0, node.Degraded, node.Stalling)
 		voter := joinConditions([]string{"yes", "no cameras"}, node.Voter, node.VoterOnly)
 		used, free := formatByteCount(node.UsedBytes), formatByteCount(node.FreeBytes)
 		if node.UsedBytes+node.FreeBytes == 0 {

@@ -33,7 +33,7 @@ var alarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
-	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget,
+	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmLinkCut,
 }
 
 type alarmList []client.Alarm
@@ -70,6 +70,7 @@ func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []reco
 	}
 	alarms.addOutages(nodes, state.hasQuorum, recovery)
 	alarms.addNodeFaults(nodes)
+	alarms.addCutLinks(state.cutLinks)
 	alarms.add(state.hasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
 		"Node cut off from the quorum; check its control port: %s.", formatNodeNames(state.cutOffNames, nodes))
 	alarms.add(state.overview.PartialFor >= minPartialDuration, client.AlarmNoIndexNode,
@@ -180,9 +181,11 @@ func (l *alarmList) addNodeFaults(nodes []client.NodeStatus) {
 		}
 		l.add(len(names) > 0, kind, format, formatNodeNames(names, nodes))
 	}
-	addFault(client.AlarmNodeDown, "Node down or unreachable: %s.", func(node client.NodeStatus) bool { return !node.Reachable })
+	addFault(client.AlarmNodeDown, "Node down or unreachable: %s.", func(node client.NodeStatus) bool { return !node.Reachable && !node.BehindCutLink })
 	addFault(client.AlarmNodeDegraded, "Node much slower than the others, and out of service until it recovers: %s.",
 		func(node client.NodeStatus) bool { return node.Reachable && node.Degraded })
+	addFault(client.AlarmNodeDegraded, "Node keeps being paused by its host, so others take its video: %s.",
+		func(node client.NodeStatus) bool { return node.Reachable && node.Stalling && !node.Degraded })
 	addFault(client.AlarmDiskFault, "A disk is full, stalled or failed on: %s.", func(node client.NodeStatus) bool {
 		return node.Reachable && (node.DiskFull || node.DiskStalled || node.FailedDiskCount > 0)
 	})

@@ -53,7 +53,7 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 	case len(changes) > 0:
 		// The stream keys of the committed cameras exist only here, so they must be returned.
 		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v",
-			len(changes), classifyError(err))
+			len(changes), s.describeError(err))
 	default:
 		if group := c.findDeniedGroup(sheet.Entries); group != "" && !options.DryRun {
 			c.deniedCamera = &fleet.Camera{Group: group}

@@ -91,7 +91,7 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 		}
 	}
 	if err != nil && len(result.Keys) > 0 {
-		result.Interrupted, err = fmt.Sprintf("only %d keys were issued: %v", len(result.Keys), classifyError(err)), nil
+		result.Interrupted, err = fmt.Sprintf("only %d keys were issued: %v", len(result.Keys), s.describeError(err)), nil
 	}
 	return result, err
 }

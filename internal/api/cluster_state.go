@@ -30,6 +30,7 @@ type clusterState struct {
 	nodes     []client.NodeStatus
 	// cutOffNames are the nodes that run and have no quorum.
 	cutOffNames []string
+	cutLinks    [][2]string
 	storage     recording.Status
 	shortages   []controller.Shortage
 	overview    *directory.Overview
@@ -106,6 +107,7 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 	}
 	state.storage = recording.MergeStatuses(storages...)
 	state.nodes = s.describeNodes(nodes, state.storage)
+	state.cutLinks = listCutLinks(self.ID, state.nodes, s.Mesh.Peers())
 	states := s.Mesh.ListNodeStates()
 	for _, node := range nodes {
 		if peer, _ := mesh.FindState(states, node.ID); peer.Reachable && peer.Health.LacksQuorum {
@@ -132,7 +134,8 @@ func (s *Server) describeNodes(nodes []control.NodeInfo, storage recording.Statu
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain, Subcluster: int(info.Subcluster),
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
-			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
+			Degraded: peer.Health.Degraded, Stalling: peer.Health.Stalling, BehindCutLink: isBehindCutLink(peer, s.Mesh.Links()),
+			ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
 		if info.Draining {
 			node.EvacuationBlocker, node.EvacuationStuck = store.EvacuationBlocker, store.IsEvacuationStuck

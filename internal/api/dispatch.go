@@ -76,7 +76,7 @@ func (s *Server) serveRoute(route route, w *responseWriter, r *http.Request) {
 	if err == nil {
 		return
 	}
-	apiError := classifyError(err)
+	apiError := s.describeError(err)
 	// The query is not logged: it may hold a ticket or an authorization code.
 	s.Logger.Debug("request failed", "route", route.pattern, "user", c.principal.Name, "source", c.source, "error", err)
 	c.auditFailure(apiError)

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 )
 
@@ -21,6 +23,14 @@ func (s *Server) reachesAnyNode() bool {
 // which carries the events. The node cannot tell that from the failure of the others, so it serves and marks its answers.
 func (s *Server) lacksQuorum() bool {
 	return !s.HasQuorum() || s.lacksMostVoters()
+}
+
+// describeError is classifyError for a request that may have changed the control state. Voters that are only slow have a quorum.
+func (s *Server) describeError(err error) *apierror.Error {
+	if errors.Is(err, control.ErrUnavailable) && classifyError(err) == errNoQuorum && !s.lacksQuorum() {
+		return errTimedOut
+	}
+	return classifyError(err)
 }
 
 func (s *Server) lacksMostVoters() bool {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,6 +137,15 @@ func TestOneCutLink(t *testing.T) {
 			return len(status.Nodes) > 0 && !status.Nodes[ownerIndex].Reachable && camera.State == client.CameraLive && camera.LastContact > relayedFrom
 		})
 		require.NotContains(t, states, client.CameraOffline)
+	})
+	t.Run("the status names the link", func(t *testing.T) {
+		waitUntil(t, "the third node has an alarm for the link and none for a node", func() bool {
+			status, _ := third.GetStatus(t.Context())
+			hasAlarm := func(kind client.AlarmKind) bool {
+				return slices.ContainsFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == kind })
+			}
+			return hasAlarm(client.AlarmLinkCut) && !hasAlarm(client.AlarmNodeDown) && status.Nodes[ownerIndex].BehindCutLink
+		})
 	})
 	t.Run("an idempotency key adds one event", func(t *testing.T) {
 		for index := range 3 {

@@ -11,7 +11,7 @@ import { trackFocus } from "./focus.js";
 /**
  * @typedef {{name: string, address: string, failure_domain?: string, failed_disk_count?: number}
  *   & Record<"subcluster" | "owned_camera_count" | "used_bytes" | "free_bytes", number>
- *   & Partial<Record<"reachable" | "voter" | "voter_only" | "index" | "draining" | "evacuated" | "degraded", boolean>>
+ *   & Partial<Record<"reachable" | "voter" | "voter_only" | "index" | "draining" | "evacuated" | "degraded" | "stalling" | "behind_cut_link", boolean>>
  *   & Partial<Record<"disk_full" | "disk_stalled", boolean>>} NodeStatus
  * @typedef {{days_left?: number, checked_at?: string, repair_complete: boolean, single_domain_bytes?: number, repair_deferred_bytes?: number}
  *   & Record<"used_bytes" | "free_bytes" | "under_replicated_bytes" | "unavailable_bytes" | "repair_progress", number>} StorageStatus
@@ -68,7 +68,7 @@ function createFigures(status) {
   const { nodes, storage, archive, camera_counts: counts } = status;
   const cameraCount = Object.values(counts).reduce((sum, count) => sum + count);
   const figures = [
-    ["Nodes up", `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
+    ["Nodes up", `${nodes.filter((node) => node.reachable || node.behind_cut_link).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
     ["Cameras live", `${counts.live.toLocaleString()} of ${cameraCount.toLocaleString()}`, formatOtherCameras(counts)],
     ["Upload backlog", formatBytes(status.backlog_bytes), `${formatCount(status.full_spool_count, "full spool")}, as last reported`],
     ["Disk time left", formatDaysLeft(storage.days_left), `${formatBytes(storage.used_bytes)} used, ${formatBytes(storage.free_bytes)} free`],
@@ -139,7 +139,7 @@ function createNodeSections(nodes) {
   return domains.flatMap((domain) => {
     const members = listMembers(domain).sort((first, second) => first.subcluster - second.subcluster);
     const cameraCount = members.reduce((sum, node) => sum + node.owned_camera_count, 0);
-    const upCount = members.filter((node) => node.reachable).length;
+    const upCount = members.filter((node) => node.reachable || node.behind_cut_link).length;
     return [
       createElement("h2", {}, `${domain || "No failure domain"}: ${upCount} of ${formatCount(members.length, "node")} up, ${formatCount(cameraCount, "camera")}`),
       createNodeTable(members, { ...columns, hasDomain: false }),
@@ -155,7 +155,9 @@ function createNodeTable(nodes, { hasIndexRole, isDivided, hasDomain }) {
   return createTable(nodes, "", {
     Name: (node) => node.name,
     State: (node) => createElement("div", { className: "row" },
-      node.reachable ? createBadge("Up", "success") : createBadge("Down", "danger"),
+      node.reachable || node.behind_cut_link ? createBadge("Up", "success") : createBadge("Down", "danger"),
+      node.behind_cut_link && createBadge("Link cut", "danger"),
+      node.stalling && createBadge("Stalling", "warning"),
       node.draining && createBadge(node.evacuated ? "Drained" : "Draining", "warning"),
       node.degraded && createBadge("Degraded", "warning"),
       node.disk_full && createBadge("Disk full", "danger"),

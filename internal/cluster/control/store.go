@@ -26,7 +26,7 @@ var (
 	ErrConflict = errors.New("control state was changed concurrently")
 	// ErrUnavailable reports that no quorum answered in time. A commit that fails with this error
 	// may still be applied, at most once.
-	ErrUnavailable = errors.New("control state has no quorum")
+	ErrUnavailable = errors.New("no quorum of the voters answered in time")
 )
 
 // Revision is the position of a commit in the store's history. It starts at 1.
