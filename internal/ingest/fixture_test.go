@@ -48,10 +48,12 @@ type fixture struct {
 // fakeFanout discards a shard's effects.
 type fakeFanout struct{}
 
-func (fakeFanout) Publish(media.Epoch, media.Delivery)                        {}
-func (fakeFanout) SetRoute(_ media.CameraID, _ media.Epoch, _, _ mesh.NodeID) {}
-func (fakeFanout) RemoveCamera(media.CameraID)                                {}
-func (fakeFanout) SetConnected(media.CameraID, bool)                          {}
+func (fakeFanout) Publish(media.Epoch, media.Delivery)                             {}
+func (fakeFanout) SetMembers(_ media.CameraID, _ media.Epoch, _, _, _ mesh.NodeID) {}
+func (fakeFanout) PublishRecovered(media.Epoch, media.Delivery)                    {}
+func (fakeFanout) PublishAccepted(media.Epoch, media.Delivery)                     {}
+func (fakeFanout) RemoveCamera(media.CameraID)                                     {}
+func (fakeFanout) SetConnected(media.CameraID, bool)                               {}
 
 func newFixture(t *testing.T) *fixture {
 	clusterKey := wire.NewPrivateKey()

@@ -40,14 +40,17 @@ func listShardSamples(s shard.Statistics) []sample {
 		newSample("ingest_connected_cameras", s.ConnectedCameras, "Cameras that are connected to this node as their owner."),
 		newSample("replication_malformed_messages_total", r.MalformedMessages, "Replication messages that could not be decoded."),
 		newSample("ownership_stale_messages_total", r.StaleMessages, "Replication messages whose epoch is not running here."),
-		newSample("ownership_accepted_frames_total", r.AcceptedFrames, "Frames of this owner that the replica accepted."),
-		newSample("ownership_durable_frames_total", r.DurableFrames, "Frames of this owner that both members synced."),
+		newSample("ownership_accepted_frames_total", r.AcceptedFrames, "Frames of this owner that another member accepted."),
+		newSample("ownership_durable_frames_total", r.DurableFrames, "Frames of this owner that two members synced."),
 		newSample("ownership_dropped_frames_total", r.DroppedFrames, "Frames that a member did not store. The camera sends them again."),
 		newSample("ownership_shed_frames_total", r.ShedLiveFrames, shedHelp).withLabel("class", "live"),
 		newSample("ownership_shed_frames_total", r.ShedBackfillFrames, shedHelp).withLabel("class", "backfill"),
-		newSample("ownership_retransmissions_total", r.Retransmissions, "Times that a replica asked for live frames again."),
+		newSample("ownership_retransmissions_total", r.Retransmissions, "Times that a member asked for live frames again."),
+		newSample("ownership_storage_switches_total", r.StorageSwitches, "Times that a camera's second copies moved between replica and standby."),
+		newSample("ownership_repeated_copies_total", r.RepeatedCopies, "Frames whose second copy was sent late, or to a second member."),
+		newSample("ownership_fetched_frames_total", r.FetchedFrames, "Frames that a new owner fetched from another member."),
 		newSample("ownership_truncated_histories_total", r.TruncatedHistories, "GOPs not retained for failover for lack of memory."),
-		newSample("ownership_memory_bytes", r.MemoryBytes, "Unaccepted frames and retained GOPs."),
+		newSample("ownership_memory_bytes", r.MemoryBytes, "Frames that are not yet durable, and retained GOPs."),
 	}
 }
 

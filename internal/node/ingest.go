@@ -38,6 +38,7 @@ func (n *node) buildIngest() (err error) {
 		Config: shard.Config{
 			ShardCount:      n.budget.chooseShardCount(),
 			Limits:          shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
+			CommitInterval:  n.settings.Storage.CommitInterval,
 			ClusterKey:      n.getClusterKey(),
 			Demand:          n.hub.Demand,
 			Health:          n.getHealth,

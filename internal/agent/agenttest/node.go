@@ -49,17 +49,22 @@ func newNode(o *Owner, member mesh.Member) *node {
 	return n
 }
 
-func (n *node) Self() mesh.Member                                        { return n.member }
-func (n *node) ListNodeStates() []mesh.PeerState                         { return n.peers }
-func (*node) IsPartitioned() bool                                        { return false }
-func (*node) OpenLink(mesh.NodeID)                                       {}
-func (*node) QueueUsage(mesh.NodeID, mesh.Kind) float64                  { return 0 }
-func (*node) SetRoute(_ media.CameraID, _ media.Epoch, _, _ mesh.NodeID) {}
-func (*node) SetConnected(media.CameraID, bool)                          {}
-func (*node) RemoveCamera(media.CameraID)                                {}
+func (n *node) Self() mesh.Member                                             { return n.member }
+func (n *node) ListNodeStates() []mesh.PeerState                              { return n.peers }
+func (*node) IsPartitioned() bool                                             { return false }
+func (*node) OpenLink(mesh.NodeID)                                            {}
+func (*node) QueueUsage(mesh.NodeID, mesh.Kind) float64                       { return 0 }
+func (*node) SetMembers(_ media.CameraID, _ media.Epoch, _, _, _ mesh.NodeID) {}
+func (*node) PublishAccepted(media.Epoch, media.Delivery)                     {}
+func (*node) SetConnected(media.CameraID, bool)                               {}
+func (*node) RemoveCamera(media.CameraID)                                     {}
 
 func (n *node) Publish(_ media.Epoch, delivery media.Delivery) {
 	n.published.AddSequence(delivery.Sequence)
+}
+
+func (n *node) PublishRecovered(epoch media.Epoch, delivery media.Delivery) {
+	n.Publish(epoch, delivery)
 }
 
 func (n *node) ClusterTime() (media.Timestamp, time.Duration) {

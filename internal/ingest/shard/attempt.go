@@ -91,6 +91,9 @@ func (c *camera) decideAttempt(a *attempt) {
 		// The Hello arrived before the camera had an owner. Its next copy gets the owner's token.
 		a.expiresAt = c.shard.now
 	case record.Owner != c.shard.self:
+		if c.shard.isOwnerLate(c.entry) {
+			c.requestChange(a, coordinator.Report{IsOwnerMissed: true})
+		}
 	case c.mayReplaceSession(hello) && c.isFenced(hello.Spool):
 		if !record.KnowsSpool(hello.Spool) { // Only a listed spool can be approved.
 			c.requestChange(a, coordinator.Report{Spool: hello.Spool})

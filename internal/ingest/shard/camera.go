@@ -122,18 +122,16 @@ func (c *camera) endSession() {
 
 func (c *camera) handleEvent(event replication.Event) {
 	c.scheduleTimers()
-	isAffected := func(s *session) bool { return s != nil && s.grant.Epoch == event.Epoch }
-	if event.Kind == replication.EventEpochContinued {
-		if c.session != nil {
+	isAffected := func(s *session) bool { return s != nil && s.grant.Epoch <= event.Epoch }
+	if event.Kind == replication.EventEpochStarted {
+		if c.session != nil && c.session.grant.Epoch < event.Epoch {
 			c.continueSession(event.Epoch)
 		}
 		return
 	}
 	if event.Kind == replication.EventEpochEnded {
 		c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return isAffected(a.session) })
-		if isAffected(c.session) && !c.session.awaitsNewReplica() {
-			c.endSession()
-		}
+		c.endOutdatedSession()
 		return
 	}
 	if isAffected(c.session) {

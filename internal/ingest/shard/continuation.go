@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"slices"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
-// continuation lets a session outlive its epoch if only the replica changes, so that the camera's links lose no time
+// continuation lets a session outlive its epoch if the owner stays, so that the camera's links lose no time
 // to a handshake and resend no partial frame. See journal/failover.md.
 type continuation struct {
 	// agentEpoch is the highest wire.AgentStatus.Epoch of the session.
@@ -20,30 +22,36 @@ func (s *session) canContinue() bool { return s.agentEpoch != 0 && !s.hasDropped
 
 func (s *session) isAgentBehind() bool { return s.agentEpoch != 0 && s.agentEpoch < s.grant.Epoch }
 
-// awaitsNewReplica reports whether the session's sealed epoch is still current and has lost its replica.
-func (s *session) awaitsNewReplica() bool {
-	c := s.camera
-	return s.canContinue() && c.entry.Epoch == s.grant.Epoch && c.entry.Owner == c.shard.self && c.shard.findHealth(c.entry.Replica) == nil
-}
-
 // continueSession moves the session to epoch if a handshake would give it the same grant, and else ends it.
 func (c *camera) continueSession(epoch media.Epoch) {
 	s := c.session
-	if s.canContinue() && s.grant.Epoch+1 == epoch {
+	if c.entry.Epoch != epoch { // The session may yet continue in the later one.
+		return
+	}
+	if !s.isOutdated() {
 		hello := s.hello
 		hello.Incarnation = s.grant.Incarnation
-		if grant, err := c.shard.replicator.GrantSession(c.id, hello); err == nil && grant.Epoch == epoch && grant.Incarnation == hello.Incarnation {
+		if grant, err := c.shard.replicator.GrantSession(c.id, hello); err == nil && grant.Incarnation == hello.Incarnation {
 			s.grant.Epoch, s.grant.Demand, s.startedAt = epoch, grant.Demand, c.shard.now
 			s.sendNotice(wire.Notice{})
+			return
 		}
 	}
-	c.endOutdatedSession()
+	c.endSession()
 }
 
-// endOutdatedSession ends a session whose grant is outdated, or whose epoch is sealed and cannot continue. The agent then handshakes.
+// isOutdated reports whether the record no longer gives the session's grant, or its epoch has ended and it cannot continue.
+func (s *session) isOutdated() bool {
+	c := s.camera
+	record, replicator := c.entry.record, c.shard.replicator
+	return !replicator.CanSubmit(c.id, s.grant.Epoch) || !slices.Equal(record.Withheld, s.grant.Withheld) ||
+		s.grant.Provisional != (record.EnrolledSpool != s.hello.Spool) || c.isFenced(s.hello.Spool) ||
+		!s.canContinue() && (record.Epoch != s.grant.Epoch || replicator.Status(c.id).IsSealed)
+}
+
+// endOutdatedSession makes the agent of an outdated session handshake.
 func (c *camera) endOutdatedSession() {
-	s := c.session
-	if s != nil && (!s.matchesRecord(c.entry.record) || c.isFenced(s.hello.Spool) || !s.canContinue() && c.shard.replicator.Status(c.id).IsSealed) {
+	if c.session != nil && c.session.isOutdated() {
 		c.endSession()
 	}
 }

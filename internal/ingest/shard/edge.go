@@ -23,7 +23,7 @@ type datagram struct {
 	header    wire.Header
 	route     route
 	arrivedAt media.Instant
-	// epoch is that of the record by which the last node chose this one.
+	// epoch is the one by which the last node chose this one.
 	epoch media.Epoch
 }
 
@@ -37,14 +37,14 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	}
 	d := datagram{data: received.Data, header: header, route: route{s.self.Node, received.From}, arrivedAt: received.ArrivedAt}
 	e, kind := s.findEntry(header.Camera), mesh.KindUrgentUplink
-	if s.checkPair(e); e.hasOwner() {
+	if s.checkMembers(e); e.hasOwner() {
 		d.epoch = e.Epoch
 	}
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
 	}
 	handler := s.chooseHandler(e)
-	isUnfitEdge := s.isPartitioned || s.isCutOffFromPair(e) || handler != s.self.Node && s.health.Degraded
+	isUnfitEdge := s.isPartitioned || s.isCutOffFromMembers(e) || handler != s.self.Node && s.health.Degraded
 	switch {
 	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
 		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header, handler != 0 && !isUnfitEdge))
@@ -109,11 +109,11 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
 	e := s.findEntry(d.header.Camera)
-	if s.checkPair(e); e != nil && d.epoch < e.Epoch {
+	if s.checkMembers(e); e != nil && d.epoch < e.Epoch {
 		s.informEdge(e, d.route.edge)
 	}
 	switch {
-	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && !s.lacksQuorum:
+	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && (!s.lacksQuorum || e.Reserves(e.Epoch+1)):
 		s.prepareTakeover(e, d)
 	case !s.isHandler(e, d):
 		s.forwardToHandler(e, d, wasDeferred)

@@ -55,7 +55,9 @@ type Outputs struct {
 // Fanout is the part of fanout.Hub that receives effects.
 type Fanout interface {
 	Publish(media.Epoch, media.Delivery)
-	SetRoute(camera media.CameraID, epoch media.Epoch, owner, replica mesh.NodeID)
+	PublishAccepted(media.Epoch, media.Delivery)
+	PublishRecovered(media.Epoch, media.Delivery)
+	SetMembers(camera media.CameraID, epoch media.Epoch, owner, replica, standby mesh.NodeID)
 	SetConnected(media.CameraID, bool)
 	RemoveCamera(media.CameraID)
 }
@@ -78,18 +80,25 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for index := range e.replies {
 		outputs.SendDatagram(&e.replies[index].to, e.replies[index].data)
 	}
-	// A promoted replica's history precedes the route that ends its epoch.
+	// A promoted member's history precedes the route that ends its epoch.
 	for _, p := range e.Publications {
-		outputs.Fanout.Publish(p.Epoch, p.Delivery)
+		switch p.Kind {
+		case replication.PublicationReleased:
+			outputs.Fanout.Publish(p.Epoch, p.Delivery)
+		case replication.PublicationAccepted:
+			outputs.Fanout.PublishAccepted(p.Epoch, p.Delivery)
+		case replication.PublicationRecovered:
+			outputs.Fanout.PublishRecovered(p.Epoch, p.Delivery)
+		}
 	}
 	for _, c := range e.connections {
 		outputs.Fanout.SetConnected(c.camera, c.isConnected)
 	}
 	for _, route := range e.routes {
-		if route.Record == nil {
+		if current := route.Record; current == nil {
 			outputs.Fanout.RemoveCamera(route.Camera)
 		} else {
-			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node, route.Record.Replica.Node)
+			outputs.Fanout.SetMembers(route.Camera, current.Epoch, current.Owner.Node, current.Replica.Node, current.Standby.Node)
 		}
 	}
 	for _, a := range e.Appends {

@@ -17,10 +17,10 @@ type entry struct {
 	record          *record.Record
 	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
 	camera *camera
-	// wakeRoute is nil unless the camera has been idle while this node was its replica.
+	// wakeRoute is nil unless the camera has been idle while this node was one of its other members.
 	wakeRoute *wakeRoute
-	// nextPairCheckAt paces checkPair, and nextAnnouncementAt paces informEdge.
-	nextPairCheckAt, nextAnnouncementAt media.Instant
+	// nextMemberCheckAt paces checkMembers, and nextAnnouncementAt paces informEdge.
+	nextMemberCheckAt, nextAnnouncementAt media.Instant
 	// agentEpoch is the highest epoch in the last authentic Hello.
 	agentEpoch media.Epoch
 	// sessionCount counts the camera's sessions with this process. It must never fall, because tokens depend on it.
@@ -78,7 +78,7 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 		e.camera.activate()
 	}
 	s.wakeAfterTakeover(e)
-	s.replicator.ApplyRecord(s.now, update.Record)
+	s.replicator.ApplyRecord(s.now, update.Record, update.IsWaiting)
 	if update.IsSealed {
 		s.replicator.Seal(update.Camera)
 	}

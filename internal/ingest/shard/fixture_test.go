@@ -85,14 +85,15 @@ func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 	c.runFor(2 * PollInterval)
 }
 
-func (n *testNode) Self() mesh.Member                                        { return n.member }
-func (n *testNode) IsPartitioned() bool                                      { return n == n.cluster.partitioned }
-func (*testNode) OpenLink(mesh.NodeID)                                       {}
-func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64                  { return 0 }
-func (*testNode) ClusterTime() (media.Timestamp, time.Duration)              { return 0, 0 }
-func (*testNode) SetRoute(_ media.CameraID, _ media.Epoch, _, _ mesh.NodeID) {}
-func (*testNode) RemoveCamera(media.CameraID)                                {}
-func (*testNode) SetConnected(media.CameraID, bool)                          {}
+func (n *testNode) Self() mesh.Member                                             { return n.member }
+func (n *testNode) IsPartitioned() bool                                           { return n == n.cluster.partitioned }
+func (*testNode) OpenLink(mesh.NodeID)                                            {}
+func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64                       { return 0 }
+func (*testNode) ClusterTime() (media.Timestamp, time.Duration)                   { return 0, 0 }
+func (*testNode) SetMembers(_ media.CameraID, _ media.Epoch, _, _, _ mesh.NodeID) {}
+func (*testNode) PublishAccepted(media.Epoch, media.Delivery)                     {}
+func (*testNode) RemoveCamera(media.CameraID)                                     {}
+func (*testNode) SetConnected(media.CameraID, bool)                               {}
 
 func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
@@ -109,6 +110,10 @@ func (n *testNode) ListNodeStates() (peers []mesh.PeerState) {
 
 func (n *testNode) Publish(_ media.Epoch, delivery media.Delivery) {
 	n.cluster.published = append(n.cluster.published, delivery.Sequence)
+}
+
+func (n *testNode) PublishRecovered(epoch media.Epoch, delivery media.Delivery) {
+	n.Publish(epoch, delivery)
 }
 
 func (n *testNode) pollShard() {

@@ -38,7 +38,7 @@ type Limits struct {
 	Reorder int64
 	// Inbox limits the datagrams and messages that wait for a poll.
 	Inbox int64
-	// Replication limits the unaccepted frames and the GOPs that are kept for a failover.
+	// Replication limits the frames that are not yet durable, and the GOPs that are kept for a failover.
 	Replication int64
 }
 
@@ -46,9 +46,11 @@ type Limits struct {
 type Config struct {
 	ShardCount int
 	Limits     Limits
-	ClusterKey wire.PrivateKey
-	Random     io.Reader
-	Network    Network
+	// CommitInterval is that of the store. Zero means store.DefaultCommitInterval.
+	CommitInterval time.Duration
+	ClusterKey     wire.PrivateKey
+	Random         io.Reader
+	Network        Network
 	// Demand returns what the viewers of a camera that this node owns need.
 	Demand func(media.CameraID) media.Demand
 	// Health returns this node's own.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/fieldcam/internal/shortage/controller"
@@ -21,8 +22,8 @@ func (s *Shard) TakeObservations(cameras []controller.Camera) []controller.Camer
 		}
 		if c.isConnected {
 			cameras = append(cameras, controller.Camera{
-				ID: c.id, Replica: controller.NodeID(c.entry.Replica.Node), Demand: s.config.Demand(c.id), Status: c.status.Agent, Paths: paths,
-				Duration: s.now.Sub(s.observedAt),
+				ID: c.id, Replica: controller.NodeID(cmp.Or(s.replicator.GetStoringNode(c.id), c.entry.Replica.Node)),
+				Demand: s.config.Demand(c.id), Status: c.status.Agent, Paths: paths, Duration: s.now.Sub(s.observedAt),
 			})
 		}
 	}

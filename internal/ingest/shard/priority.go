@@ -66,7 +66,7 @@ func (c *camera) applyPolicy() {
 	if isWatched {
 		c.session.wakeAgent()
 	}
-	receiver.SetBackfillPaused(!s.acceptsBackfill(c.entry))
+	receiver.SetBackfillPaused(!s.health.IsWritable() || !s.replicator.AcceptsBackfill(c.id))
 
 	// An agent expects prompt acks until the first one tells it that nobody watches.
 	if isDeferred := !isWatched && c.session.hasSentPacket; isDeferred != c.isDeferred {
@@ -75,10 +75,4 @@ func (c *camera) applyPolicy() {
 			c.sendPriorityHint(c.session.routes[path].edge)
 		}
 	}
-}
-
-// acceptsBackfill reports whether both members can store the camera's backfill now.
-func (s *Shard) acceptsBackfill(e *entry) bool {
-	replica := s.findHealth(e.Replica)
-	return replica != nil && replica.IsWritable() && s.health.IsWritable() && s.replicator.AcceptsBackfill(e.record.Camera)
 }

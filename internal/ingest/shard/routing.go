@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 )
 
 const (
-	pairCheckInterval = 500 * time.Millisecond
+	memberCheckInterval = 500 * time.Millisecond
 	// announcementInterval is the least time between two announcements of one camera to outdated edges.
 	announcementInterval = 100 * time.Millisecond
 )
@@ -17,14 +18,14 @@ const (
 // chooseHandler returns the node that answers the camera of e, which may be nil. It returns zero if this node
 // should stay silent, so that the agent moves the path to another edge.
 func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
-	if s.isPartitioned || s.lacksQuorum && !s.hasWorkingPair(e) {
+	if s.isPartitioned || s.lacksQuorum && !s.canServeWithoutCommit(e) {
 		return 0
 	}
 	if !e.hasOwner() {
 		return s.self.Node
 	}
-	// The replica of a failed owner is about to take over. Its handshake overlaps the compare-and-swap.
-	for _, member := range [...]mesh.Member{e.Owner, e.Replica} {
+	// The replica of a failed owner is about to take over. Its handshake overlaps the takeover.
+	for _, member := range [...]mesh.Member{e.Owner, e.Replica, e.Standby} {
 		if s.findHealth(member) != nil {
 			return member.Node
 		}
@@ -32,9 +33,16 @@ func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
 	return 0
 }
 
-// hasWorkingPair reports whether the epoch of e, which may be nil, can serve its camera with no change of the record.
-func (s *Shard) hasWorkingPair(e *entry) bool {
-	return e.hasOwner() && e.agentEpoch <= e.Epoch && s.findHealth(e.Owner) != nil && s.findHealth(e.Replica) != nil
+// canServeWithoutCommit reports whether an epoch that e, which may be nil, has reserved can serve its camera.
+func (s *Shard) canServeWithoutCommit(e *entry) bool {
+	if !e.hasOwner() || e.agentEpoch >= e.GetEndEpoch() {
+		return false
+	}
+	hasReplica, hasStandby := s.findHealth(e.Replica) != nil, s.findHealth(e.Standby) != nil
+	if s.findHealth(e.Owner) != nil {
+		return hasReplica || hasStandby
+	}
+	return hasReplica && hasStandby && e.Reserves(e.Epoch+1)
 }
 
 // findHealth returns nil unless member is this process or a reachable one, in any subcluster.
@@ -72,10 +80,14 @@ func (s *Shard) observeNodes() {
 	s.missesMostNodes = 2*lateCount > linkCount+1
 }
 
-// isCutOffFromPair reports whether this node is probably on the smaller side of a partition that divides it from a member of e,
-// which may be nil. A whole site that is cut off keeps some peers, so isPartitioned stays false.
-func (s *Shard) isCutOffFromPair(e *entry) bool {
-	return s.missesMostNodes && e.hasOwner() && (s.isLate(e.Owner) || s.isLate(e.Replica))
+// isCutOffFromMembers reports whether this node is probably on the smaller side of a partition that divides it from the owner of e,
+// which may be nil, or from all other members. A whole site that is cut off keeps some peers, so isPartitioned stays false.
+func (s *Shard) isCutOffFromMembers(e *entry) bool {
+	if !s.missesMostNodes || !e.hasOwner() {
+		return false
+	}
+	isMissed := func(member mesh.Member) bool { return s.findHealth(member) == nil || s.isLate(member) }
+	return s.isLate(e.Owner) || (s.isLate(e.Replica) || s.isLate(e.Standby)) && isMissed(e.Replica) && isMissed(e.Standby)
 }
 
 func (s *Shard) isLate(member mesh.Member) bool {
@@ -88,23 +100,40 @@ func (s *Shard) isOwnerLate(e *entry) bool {
 	return e.hasOwner() && e.Owner != s.self && s.isLate(e.Owner)
 }
 
-// checkPair runs for each datagram of e, which may be nil. It tells the coordinator of a pair that cannot store the camera's
-// frames. It keeps the links to both members open: a takeover needs the replica's at once, and without voters nothing else
+// checkMembers runs for each datagram of e, which may be nil. It tells the coordinator of members that cannot store the camera's
+// frames. It keeps the links to all members open: a takeover needs the replica's at once, and without voters nothing else
 // shows that the members work.
-func (s *Shard) checkPair(e *entry) {
-	if !e.hasOwner() || s.now < e.nextPairCheckAt {
+func (s *Shard) checkMembers(e *entry) {
+	if !e.hasOwner() || s.now < e.nextMemberCheckAt {
 		return
 	}
-	e.nextPairCheckAt = s.now.Add(pairCheckInterval)
-	s.config.Network.OpenLink(e.Owner.Node)
-	s.config.Network.OpenLink(e.Replica.Node)
-	owner, replica := s.findHealth(e.Owner), s.findHealth(e.Replica)
-	if !s.isPartitioned && !s.lacksQuorum && (owner == nil || replica == nil || !owner.IsWritable() || !replica.IsWritable()) {
+	e.nextMemberCheckAt = s.now.Add(memberCheckInterval)
+	for _, member := range e.ListMembers() {
+		s.config.Network.OpenLink(member.Node)
+	}
+	if !s.isPartitioned && !s.lacksQuorum && (!s.isWritable(e.Owner) || !s.isWritable(e.Replica) && !s.isWritable(e.Standby)) {
 		s.sendReport(e, coordinator.Report{IsUnserved: true})
 	}
 }
 
-// informEdge has the camera's record sent to an edge that relayed a datagram under an earlier epoch.
+func (s *Shard) isWritable(member mesh.Member) bool {
+	health := s.findHealth(member)
+	return health != nil && health.IsWritable()
+}
+
+// reconcileEpoch takes a replication message of peer under another epoch than that of e, which may be nil. Whichever of the two
+// is behind learns the later epoch, so a lost promise or announcement stops no camera.
+func (s *Shard) reconcileEpoch(e *entry, peer mesh.NodeID, epoch media.Epoch) {
+	switch {
+	case e == nil:
+	case epoch < e.Epoch:
+		s.informEdge(e, peer)
+	case epoch > e.Epoch && e.Reserves(epoch) && e.HasNode(peer):
+		s.sendReport(e, coordinator.Report{PromisedEpoch: epoch})
+	}
+}
+
+// informEdge has the camera's record sent to a node that has relayed a datagram, or replicated, under an earlier epoch.
 func (s *Shard) informEdge(e *entry, edge mesh.NodeID) {
 	if edge != s.self.Node && s.now >= e.nextAnnouncementAt {
 		e.nextAnnouncementAt = s.now.Add(announcementInterval)

@@ -63,7 +63,7 @@ func TestEdgeReportsACameraWhosePairDoesNotWork(t *testing.T) {
 	require.Zero(t, c.countReports(isUnserved))
 	c.unreachable = c.replica
 	a.streamFor(time.Second)
-	assert.Equal(t, 2*int(time.Second/pairCheckInterval), c.countReports(isUnserved), "the edge and the owner each report")
+	assert.Equal(t, 2*int(time.Second/memberCheckInterval), c.countReports(isUnserved), "the edge and the owner each report")
 }
 
 func TestEdgeKeepsEntriesOnlyForCamerasThatItRelays(t *testing.T) {

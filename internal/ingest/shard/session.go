@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
 	"example.com/fieldcam/internal/wire"
 )
@@ -53,11 +51,6 @@ func newSession(c *camera, keys *wire.Session, t negotiatedParameters) *session 
 			Deliver:     func(delivery media.Delivery) { sh.deliveries = append(sh.deliveries, delivery) },
 		}),
 	}
-}
-
-func (s *session) matchesRecord(record *record.Record) bool {
-	return record.Epoch == s.grant.Epoch && slices.Equal(record.Withheld, s.grant.Withheld) &&
-		s.grant.Provisional == (record.EnrolledSpool != s.hello.Spool)
 }
 
 func (s *session) handlePacket(d *datagram, packet wire.Packet) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -78,6 +80,8 @@ func newShard(g *Group, index int) *Shard {
 	s.replicator = replication.New(replication.Config{
 		Self:             s.self,
 		Network:          config.Network,
+		FindHealth:       s.findHealth,
+		CommitInterval:   cmp.Or(config.CommitInterval, store.DefaultCommitInterval),
 		MemoryLimitBytes: config.Limits.Replication / shardCount,
 	}, &s.effects.Effects)
 	_, _ = io.ReadFull(config.Random, s.tokenKey[:]) // Random sources do not fail.
@@ -153,6 +157,8 @@ func (s *Shard) handleControlInput(in *input) {
 func (s *Shard) handleEvents() {
 	for _, event := range s.effects.Events {
 		switch e := s.entries.Get(event.Camera); {
+		case event.Kind == replication.EventPeerEpoch:
+			s.reconcileEpoch(s.findEntry(event.Camera), event.Peer, event.Epoch)
 		case e == nil:
 		case event.Kind == replication.EventStatusChanged:
 			s.sendReport(e, coordinator.Report{})

@@ -5,7 +5,7 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// wakeRoute is the NAT mapping that an idle agent keeps to its replica. Nothing authenticates it, so it gets only a Reset,
+// wakeRoute is the NAT mapping that an idle agent keeps to a member other than its owner. Nothing authenticates it, so it gets only a Reset,
 // which is a hint, and only one.
 type wakeRoute struct {
 	route route
@@ -17,7 +17,7 @@ type wakeRoute struct {
 
 // noteKeepalive takes an owner query that this node does not answer.
 func (s *Shard) noteKeepalive(e *entry, d *datagram) {
-	if e.hasOwner() && e.Replica == s.self {
+	if e.hasOwner() && e.Owner != s.self && e.HasMember(s.self) {
 		if e.wakeRoute == nil {
 			e.wakeRoute = &wakeRoute{}
 		}

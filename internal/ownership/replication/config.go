@@ -1,8 +1,9 @@
-// Package replication moves frames from a camera's owner to its replica, and decides when a frame
-// may be stored, published and acknowledged.
+// Package replication moves frames from a camera's owner to its followers, which are the replica and the standby, and decides when a
+// frame may be stored, published and acknowledged.
 //
-// The owner stores or publishes a frame only after the replica has accepted it under the same epoch,
-// and acknowledges it only after both have synced it. A seal on either member therefore stops the epoch.
+// A frame is stored or published only after a follower has accepted it under the owner's epoch, and acknowledged only after the owner
+// and a follower have synced it. A member accepts only under the epoch of the last record that it has applied, so an epoch stops once
+// its owner, or every follower, has promised a later one.
 //
 // A Replicator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
 // depend on map order. It is not safe for concurrent use. Its methods append to an Effects.
@@ -19,7 +20,7 @@ import (
 
 const (
 	sweepInterval = 100 * time.Millisecond
-	// probeTimeout is how long an owner waits for an acceptance before it asks what the replica has.
+	// probeTimeout is how long an owner waits for an acceptance before it asks what a follower has.
 	probeTimeout = 200 * time.Millisecond
 	// pendingTimeout is the age of the oldest unaccepted frame at which a camera's live frames are refused.
 	pendingTimeout = 3 * time.Second
@@ -36,8 +37,8 @@ var (
 	ErrRetry = errors.New("camera has no running epoch on this node")
 	// ErrEpochLimit reports an epoch that no incarnation can name.
 	ErrEpochLimit = errors.New("camera has used all of its epochs; register it as a new camera")
-	// ErrStaleEpoch reports backfill for a sealed epoch, or a frame for one that this process does not own.
-	ErrStaleEpoch = errors.New("epoch is sealed or belongs to another process")
+	// ErrStaleEpoch reports backfill for an epoch that is not served, or a frame for one that this process does not own.
+	ErrStaleEpoch = errors.New("epoch is not served or belongs to another process")
 	// ErrOverloaded reports a frame that was shed. The camera sends it again as backfill.
 	ErrOverloaded = errors.New("replication is overloaded")
 	// ErrWithheld reports a frame that was captured while the camera's key was revoked.
@@ -61,7 +62,11 @@ type Network interface {
 type Config struct {
 	Self    mesh.Member
 	Network Network
-	// MemoryLimitBytes limits the unaccepted frames and the histories of all cameras together.
+	// FindHealth returns nil for a member that is unreachable.
+	FindHealth func(mesh.Member) *mesh.Health
+	// CommitInterval is that of the stores.
+	CommitInterval time.Duration
+	// MemoryLimitBytes limits the unaccepted and unsynced frames and the histories of all cameras together.
 	MemoryLimitBytes int64
 }
 
@@ -71,8 +76,12 @@ type Statistics struct {
 	ShedLiveFrames, ShedBackfillFrames           uint64
 	// StaleMessages counts messages for an epoch that is not running here.
 	StaleMessages, MalformedMessages uint64
-	// Retransmissions counts the times that a replica asked for frames again.
+	// Retransmissions counts the times that a follower asked for frames again.
 	Retransmissions uint64
+	// StorageSwitches counts the changes of a camera's storing follower, and RepeatedCopies the frames whose second copy was sent late.
+	StorageSwitches, RepeatedCopies uint64
+	// FetchedFrames counts the frames that a new owner got from a follower.
+	FetchedFrames uint64
 	// TruncatedHistories counts the GOPs that were released early for lack of memory.
 	TruncatedHistories uint64
 	MemoryBytes        int64

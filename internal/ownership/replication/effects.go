@@ -11,8 +11,8 @@ type Effects struct {
 	Messages []Message
 	// Appends go to the store. HandleCommit must report each one, also if the store refuses it.
 	Appends []Append
-	// Publications are the accepted live frames on the owner, in rising order within each series. A replica
-	// that is promoted first publishes the history of the epoch that has ended.
+	// Publications are the accepted live frames: on the owner, in rising order within each series, and on a follower those of
+	// watched cameras. A follower that is promoted first publishes its history.
 	Publications []Publication
 	Events       []Event
 
@@ -42,14 +42,27 @@ type Message struct {
 	Parts [][]byte
 }
 
-// Append is a frame that the replica has accepted under Epoch.
+// Append is a frame that a follower has accepted under Epoch.
 type Append struct {
 	Epoch media.Epoch
 	Frame media.Frame
 }
 
-// Publication is a live frame that the replica has accepted under Epoch.
+// PublicationKind says how a process has come to publish a frame.
+type PublicationKind uint8
+
+const (
+	// PublicationReleased is on the owner, of a frame that a follower has accepted under the epoch.
+	PublicationReleased PublicationKind = iota
+	// PublicationAccepted is on that follower, which may lack earlier frames or get them twice.
+	PublicationAccepted
+	// PublicationRecovered is on a new owner, of a frame that a follower accepted under an earlier epoch.
+	PublicationRecovered
+)
+
+// Publication is an accepted live frame.
 type Publication struct {
+	Kind     PublicationKind
 	Epoch    media.Epoch
 	Delivery media.Delivery
 }
@@ -58,15 +71,17 @@ type Publication struct {
 type EventKind uint8
 
 const (
-	// EventDurable reports submitted frames that both members have synced.
+	// EventDurable reports submitted frames that the owner and a follower have synced.
 	EventDurable EventKind = iota
 	// EventDropped reports submitted frames that will not be durable unless they are submitted again.
 	EventDropped
 	// EventEpochEnded reports, once, that an epoch that this process owned replicates no more frames.
 	EventEpochEnded
-	// EventEpochContinued reports an epoch that has the owner and the live frames of the preceding one. EventDropped
-	// follows for the frames that the preceding epoch accepted and did not acknowledge.
-	EventEpochContinued
+	// EventEpochStarted reports that this process starts to serve an epoch. If CanSubmit is still true for an earlier one,
+	// the outcomes of its frames follow under this epoch.
+	EventEpochStarted
+	// EventPeerEpoch reports that Peer uses an epoch that is not running here. The camera may have no stream.
+	EventPeerEpoch
 	// EventStatusChanged reports a change of the camera's Status.
 	EventStatusChanged
 )
@@ -74,17 +89,18 @@ const (
 // Event is a change in one epoch of one camera.
 type Event struct {
 	Kind      EventKind
+	Peer      mesh.NodeID
 	Camera    media.CameraID
 	Epoch     media.Epoch
 	Sequences media.SequenceRange
 }
 
 func (r *Replicator) emitEvent(s *stream, kind EventKind, sequences media.SequenceRange) {
-	r.effects.Events = append(r.effects.Events, Event{kind, s.record.Camera, s.record.Epoch, sequences})
+	r.effects.Events = append(r.effects.Events, Event{Kind: kind, Camera: s.record.Camera, Epoch: s.record.Epoch, Sequences: sequences})
 }
 
-// sendMessage fills in m's camera and epoch and addresses it to the stream's partner. frames are those of a live message.
-func (r *Replicator) sendMessage(s *stream, m *message, frames ...liveFrame) {
+// sendMessage fills in m's camera and epoch and addresses it. frames are those of a live or history message.
+func (r *Replicator) sendMessage(s *stream, to mesh.Member, m *message, frames ...liveFrame) {
 	m.camera, m.epoch = s.record.Camera, s.record.Epoch
 	e := r.effects
 	firstPart, start := len(e.parts), len(e.headers)
@@ -96,10 +112,10 @@ func (r *Replicator) sendMessage(s *stream, m *message, frames ...liveFrame) {
 		e.headers = append(e.headers, byte(frame.SourceDelay))
 	}
 	e.parts = append(e.parts, e.headers[start:], m.frame.Payload)
-	e.Messages = append(e.Messages, Message{s.partner.Node, s.selectKind(m.kind), e.parts[firstPart:]})
+	e.Messages = append(e.Messages, Message{to.Node, s.selectKind(m.kind), e.parts[firstPart:]})
 }
 
-// selectKind puts probes on the lane of the live frames. A replica's answers are small, and share the urgent lane's writes.
+// selectKind puts probes on the lane of the live frames. A follower's answers share the urgent lane's writes.
 func (s *stream) selectKind(t messageType) mesh.Kind {
 	switch t {
 	case typeLive, typeProbe:

@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
-// An extent is the consecutive frames of one live message. The replica allocates and accepts them together. Frames
+// An extent is the consecutive frames of one live message. A follower allocates and accepts them together. Frames
 // that nobody watches wait until the first is extentDuration old. Each frame is an entry:
 //
 //	| earliest capture (8) | demand (1) | frame | source delay (1) |
@@ -24,7 +25,7 @@ func appendEntryHeader(buffer []byte, delivery *media.Delivery, demand media.Dem
 	return delivery.AppendHeader(append(buffer, byte(demand)))
 }
 
-// parseEntry decodes the first entry. The payload aliases entries, and EarliestCapture is on the owner's clock.
+// parseEntry decodes the first entry. The payload aliases entries, and EarliestCapture is on the sender's clock.
 func parseEntry(entries []byte) (delivery media.Delivery, demand media.Demand, rest []byte, err error) {
 	if len(entries) < entryHeaderSize {
 		return delivery, 0, nil, fmt.Errorf("parse live entry: %d bytes is shorter than the header", len(entries))
@@ -36,22 +37,39 @@ func parseEntry(entries []byte) (delivery media.Delivery, demand media.Demand, r
 	return delivery, media.Demand(entries[8]), rest, err
 }
 
+// receiveEntry is parseEntry for a message of sender in buffer. EarliestCapture is on this process's clock.
+func (r *Replicator) receiveEntry(now media.Instant, sender mesh.Member, buffer *media.Buffer, entries []byte) (
+	delivery media.Delivery, demand media.Demand, rest []byte, isValid bool,
+) {
+	delivery, demand, rest, err := parseEntry(entries)
+	if err != nil {
+		r.statistics.MalformedMessages++
+		return delivery, 0, nil, false
+	}
+	var isMapped bool
+	if delivery.EarliestCapture, isMapped = r.config.Network.EarliestLocal(sender, delivery.EarliestCapture); !isMapped {
+		delivery.EarliestCapture = now.Add(-media.UnknownAge)
+	}
+	delivery.SetBuffer(buffer)
+	return delivery, demand, rest, true
+}
+
 // SendExtent sends the camera's extent if it is due. Call it after a batch of Submit calls, so that the extent
 // includes all of them.
 func (r *Replicator) SendExtent(now media.Instant, camera media.CameraID) {
-	if s := r.getOwnedStream(camera); s != nil {
+	if s := r.getServedStream(camera); s != nil {
 		r.sendPending(now, s)
 	}
 }
 
-// isExtentDue reports whether the stream has unsent frames that should wait no longer.
+// isExtentDue reports whether the stream's unsent frames should wait no longer.
 func (r *Replicator) isExtentDue(now media.Instant, s *stream) bool {
-	return s.sentCount < len(s.pending) && (s.isWatched() || now >= s.extentDeadline || !r.memory.fitsExtents())
+	return s.isWatched() || now >= s.extentDeadline || !r.memory.fitsExtents()
 }
 
 // extendExtent sets the deadline for the frame that was just added to s.pending. An event may raise an alert, so it does not wait.
 func (s *stream) extendExtent(frame *liveFrame) {
-	if s.sentCount == len(s.pending)-1 {
+	if s.isRecovered && s.countSentPending(s.storingFollower) == len(s.pending)-1 {
 		s.extentDeadline = frame.receivedAt.Add(extentDuration)
 	}
 	if frame.Sequence.Series() == media.SeriesEvent {
@@ -59,9 +77,8 @@ func (s *stream) extendExtent(frame *liveFrame) {
 	}
 }
 
-// selectExtent returns the unsent frames, at least one, that share the next message.
-func (r *Replicator) selectExtent(s *stream) []liveFrame {
-	unsent := s.pending[s.sentCount:]
+// selectExtent returns the first of the unsent frames, at least one, that share the next message.
+func selectExtent(unsent []liveFrame) []liveFrame {
 	if len(unsent) == 1 {
 		return unsent[:1]
 	}

@@ -31,13 +31,15 @@ type testProcess struct {
 	*Replicator
 	cluster *testCluster
 
-	effects          Effects
-	appendErr        error
-	appended         []store.Commit
-	published        []uint32
-	sourceDelays     []media.SourceDelay
-	durable, dropped media.SequenceSet
-	endedEpochs      []media.Epoch
+	effects Effects
+	// isStopped loses every message to the process, and isSuspected tells the others so.
+	isStopped, isSuspected  bool
+	appendErr               error
+	appended                []store.Commit
+	published, accepted     []uint32
+	sourceDelays            []media.SourceDelay
+	durable, dropped        media.SequenceSet
+	endedEpochs, peerEpochs []media.Epoch
 }
 
 // testCluster holds three processes and the messages in flight. Both cameras start in epoch 1 on the
@@ -52,9 +54,13 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB) *testCluster {
+	return startTestCluster(t, func(c *testCluster) { c.applyPair(1, c.first, c.second) })
+}
+
+func startTestCluster(t testing.TB, applyRecords func(*testCluster)) *testCluster {
 	c := &testCluster{}
 	c.first, c.second, c.third = c.newProcess(1), c.newProcess(2), c.newProcess(3)
-	c.applyPair(1, c.first, c.second)
+	applyRecords(c)
 	c.deliverMessages()
 	for _, camera := range []media.CameraID{watchedCamera, unwatchedCamera} {
 		_, err := c.first.GrantSession(camera, wire.Hello{Run: 1})
@@ -66,7 +72,10 @@ func newTestCluster(t testing.TB) *testCluster {
 
 func (c *testCluster) newProcess(node mesh.NodeID) *testProcess {
 	p := &testProcess{cluster: c}
-	p.Replicator = New(Config{Self: mesh.Member{Node: node, Process: 1}, Network: p, MemoryLimitBytes: testMemoryBytes}, &p.effects)
+	p.Replicator = New(Config{
+		Self: mesh.Member{Node: node, Process: 1}, Network: p, FindHealth: c.findHealth,
+		CommitInterval: store.DefaultCommitInterval, MemoryLimitBytes: testMemoryBytes,
+	}, &p.effects)
 	return p
 }
 
@@ -93,11 +102,17 @@ func (p *testProcess) applyEffects() {
 		c.countFrames(data)
 		receiver := c.listProcesses()[m.To-1]
 		c.inFlight = append(c.inFlight, func() {
-			receiver.HandleMessage(c.now, p.config.Self, data)
-			receiver.applyEffects()
+			if !receiver.isStopped {
+				receiver.HandleMessage(c.now, p.config.Self, data)
+				receiver.applyEffects()
+			}
 		})
 	}
 	for _, publication := range p.effects.Publications {
+		if publication.Kind == PublicationAccepted {
+			p.accepted = append(p.accepted, publication.Delivery.Sequence.Counter())
+			continue
+		}
 		p.published = append(p.published, publication.Delivery.Sequence.Counter())
 		p.sourceDelays = append(p.sourceDelays, publication.Delivery.SourceDelay)
 	}
@@ -107,6 +122,8 @@ func (p *testProcess) applyEffects() {
 			p.durable.Add(event.Sequences)
 		case EventDropped:
 			p.dropped.Add(event.Sequences)
+		case EventPeerEpoch:
+			p.peerEpochs = append(p.peerEpochs, event.Epoch)
 		case EventEpochEnded:
 			p.endedEpochs = append(p.endedEpochs, event.Epoch)
 		}
@@ -125,6 +142,13 @@ func (c *testCluster) countFrames(data []byte) {
 	for entries := m.entries; len(entries) > 0; _, _, entries, _ = parseEntry(entries) {
 		c.sentFrameCount++
 	}
+}
+
+func (c *testCluster) findHealth(member mesh.Member) *mesh.Health {
+	if c.listProcesses()[member.Node-1].isSuspected {
+		return nil
+	}
+	return &mesh.Health{}
 }
 
 func (p *testProcess) QueueUsage(_ mesh.NodeID, kind mesh.Kind) float64 {
@@ -152,8 +176,8 @@ func newRecord(camera media.CameraID, epoch media.Epoch, owner, replica *testPro
 
 func (c *testCluster) applyPair(epoch media.Epoch, owner, replica *testProcess) {
 	for _, p := range c.listProcesses() {
-		p.ApplyRecord(c.now, newRecord(watchedCamera, epoch, owner, replica))
-		p.ApplyRecord(c.now, newRecord(unwatchedCamera, epoch, owner, replica))
+		p.ApplyRecord(c.now, newRecord(watchedCamera, epoch, owner, replica), false)
+		p.ApplyRecord(c.now, newRecord(unwatchedCamera, epoch, owner, replica), false)
 		p.applyEffects()
 	}
 }
@@ -168,8 +192,10 @@ func (c *testCluster) runFor(duration time.Duration) {
 	for end := c.now.Add(duration); c.now < end; {
 		c.now = c.now.Add(50 * time.Millisecond)
 		for _, p := range c.listProcesses() {
-			p.Tick(c.now)
-			p.applyEffects()
+			if !p.isStopped {
+				p.Tick(c.now)
+				p.applyEffects()
+			}
 		}
 		c.deliverMessages()
 	}

@@ -4,15 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
 	// tailDuration is how long frames stay in a history after their GOP has ended. An owner can fail
-	// after the replica has accepted a keyframe and before the viewers have the frames ahead of it.
+	// after a follower has accepted a keyframe and before the viewers have the frames ahead of it.
 	tailDuration = 300 * time.Millisecond
 	// watchedTailDuration replaces tailDuration for a watched camera, while memory allows. It equals the fan-out's history:
-	// the viewers of a slow owner lag behind the replica, and resume from its frames.
+	// the viewers of a slow owner lag behind the follower, and resume from its frames.
 	watchedTailDuration = 2 * time.Second
 	// maxHistoryBytes limits the GOP that is kept for one camera.
 	maxHistoryBytes = 16 << 20
@@ -24,6 +25,8 @@ const (
 type liveFrame struct {
 	media.Delivery
 	receivedAt media.Instant
+	// storingNode is, on the owner, the follower that was last asked for the frame's second copy.
+	storingNode mesh.NodeID
 }
 
 func getFrameBytes(frame *media.Frame) int64 { return int64(len(frame.Payload)) + frameOverheadBytes }
@@ -34,7 +37,7 @@ type retainedFrame struct {
 	bytes int64
 }
 
-// history holds the consecutive accepted live frames of one series that a promoted replica publishes:
+// history holds the consecutive accepted live frames of one series that a promoted follower publishes:
 // the current GOP, and earlier frames for tailDuration.
 type history struct {
 	frames []retainedFrame
@@ -108,11 +111,25 @@ func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
 		return
 	}
 	h := &s.histories[frame.Sequence.Series()]
+	if frame.Sequence <= h.getLastSequence() { // An owner repeats its pending frames in its next epoch.
+		return
+	}
 	previousBytes := h.bytes
 	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched()), s.isWatched()) {
 		r.statistics.TruncatedHistories++
 	}
 	r.memory.historyBytes += h.bytes - previousBytes
+}
+
+// publishHistory passes the retained frames to the fan-out of a process that is about to own epoch.
+func (r *Replicator) publishHistory(s *stream, epoch media.Epoch) {
+	for _, series := range media.SeriesByPriority {
+		for _, frame := range s.histories[series].frames {
+			frame.RetainedBytes = uint32(frame.bytes)
+			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, epoch, frame.Delivery})
+		}
+	}
+	r.releaseHistory(s)
 }
 
 func (r *Replicator) releaseHistory(s *stream) {

@@ -25,10 +25,18 @@ type Grant struct {
 	Demand media.Demand
 }
 
+// grantState is what an owner has granted in its epoch.
+type grantState struct {
+	issuedCount   int
+	lastIssuedRun media.RunID
+	// lastGranted is the incarnation of the latest grant.
+	lastGranted media.Incarnation
+}
+
 // GrantSession returns the terms of a session for an authorized Hello. Repeated calls for one run
 // return one incarnation.
 func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Grant, error) {
-	s := r.getOwnedStream(camera)
+	s := r.getServedStream(camera)
 	if s == nil {
 		return Grant{}, ErrRetry
 	}
@@ -91,20 +99,9 @@ func (s *stream) chooseIncarnation(hello wire.Hello) (media.Incarnation, error) 
 }
 
 // continuesLive reports whether new frames of incarnation are above every frame that a viewer has,
-// and every frame that the session of an earlier grant can still send. If the earlier epochs are
-// unknown, only an incarnation of this epoch is certain to be.
+// and every frame that the session of an earlier grant can still send.
 func (s *stream) continuesLive(incarnation media.Incarnation) bool {
-	if incarnation < s.lastGranted {
-		return false
-	}
-	var newest media.Incarnation
-	for _, sequence := range s.lastLive {
-		newest = max(newest, sequence.Incarnation().WithSeries(media.SeriesMain))
-	}
-	if newest != 0 {
-		return incarnation >= newest
-	}
-	return incarnation.Epoch() == s.record.Epoch
+	return incarnation >= max(s.lastGranted, s.minIncarnation, getNewestIncarnation(&s.lastLive))
 }
 
 func (s *stream) getNextIncarnation() media.Incarnation {

@@ -50,7 +50,7 @@ func TestIncarnationIsKeptOnlyAfterTheSealedPrecedingEpoch(t *testing.T) {
 			c.deliverMessages()
 			next := newRecord(watchedCamera, test.epoch, c.second, c.third)
 			next.Unsealed = test.unsealed
-			c.second.ApplyRecord(c.now, next)
+			c.second.ApplyRecord(c.now, next, false)
 			assert.Equal(t, test.expected, c.second.grantIncarnation(t, 1, firstIncarnation))
 		})
 	}
@@ -81,7 +81,7 @@ func TestHelloThatTheEpochCannotServeNamesTheEpochThatCan(t *testing.T) {
 
 func TestEpochThatTheAgentHasFromAnotherProcessIsNotGranted(t *testing.T) {
 	c := newTestCluster(t)
-	c.first.ApplyRecord(c.now, newRecord(watchedCamera, 7, c.first, c.second))
+	c.first.ApplyRecord(c.now, newRecord(watchedCamera, 7, c.first, c.second), false)
 	for _, hello := range []wire.Hello{{Run: 1, HighestEpoch: 7}, {Run: 1, Incarnation: media.NewIncarnation(7, 0)}} {
 		_, err := c.first.GrantSession(watchedCamera, hello)
 		assert.Equal(t, EpochTooLowError{8}, err)

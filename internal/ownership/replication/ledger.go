@@ -6,30 +6,33 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// role indexes the two members of a pair.
-type role uint8
+// copyIndex names the two copies of a frame: the owner's, and that of either follower.
+type copyIndex uint8
 
 const (
-	roleOwner role = iota
-	roleReplica
+	copyOwner copyIndex = iota
+	copySecond
 )
 
 // ledger tracks, on the owner, the submitted frames that are neither durable nor dropped.
 type ledger struct {
 	unacknowledged media.SequenceSet
-	// synced holds the unacknowledged frames that each member has synced.
+	// synced holds the unacknowledged frames for which each copy is synced.
 	synced [2]media.SequenceSet
 	// aged holds the frames that were already unacknowledged at the last call of takeExpired.
 	aged media.SequenceSet
 }
 
-// markSynced records that member has synced sequences, and settles and returns the frames that both
-// members have now synced.
-func (l *ledger) markSynced(member role, sequences media.SequenceRange) media.SequenceSet {
+// markSynced records that one copy of sequences is synced.
+func (l *ledger) markSynced(index copyIndex, sequences media.SequenceRange) {
 	for _, unacknowledged := range l.unacknowledged.Intersect(sequences) {
-		l.synced[member].Add(unacknowledged)
+		l.synced[index].Add(unacknowledged)
 	}
-	durable := l.synced[1-member].Intersect(sequences)
+}
+
+// settleDurable removes and returns the frames among sequences, whose copy at index is synced, for which the other is synced too.
+func (l *ledger) settleDurable(index copyIndex, sequences media.SequenceRange) media.SequenceSet {
+	durable := l.synced[1-index].Intersect(sequences)
 	for _, settled := range durable {
 		l.removeRange(settled)
 	}
@@ -38,8 +41,8 @@ func (l *ledger) markSynced(member role, sequences media.SequenceRange) media.Se
 
 func (l *ledger) removeRange(sequences media.SequenceRange) {
 	l.unacknowledged.Remove(sequences)
-	l.synced[roleOwner].Remove(sequences)
-	l.synced[roleReplica].Remove(sequences)
+	l.synced[copyOwner].Remove(sequences)
+	l.synced[copySecond].Remove(sequences)
 	l.aged.Remove(sequences)
 }
 

@@ -12,15 +12,16 @@ import (
 //	0                       1        5       9
 //	| version (4), type (4) | camera | epoch | body |
 //
-//	live:     | live count (8) | entries; see extent.go |
+//	live:     | live count (8) | live flags (1) | entries; see extent.go |
+//	history:  | entries |
 //	backfill: | frame |
-//	probe:    | live count (8) | attempt (4) | last accepted of each series (8 each) |
+//	probe:    | live count (8) | attempt (4) | demand (1) | position |
 //	resume:   | live count (8) | attempt (4) |
 //	live accepted: | live count (8) |
+//	ready, fetch:  | position |
 //	reports:  | start (8) | end (8) |
-//	ready, sealed: no body
 const (
-	messageVersion    = 2
+	messageVersion    = 3
 	messageHeaderSize = 9
 )
 
@@ -31,12 +32,13 @@ const (
 	typeLive messageType = iota
 	typeBackfill
 	typeProbe
-	// From the replica.
+	typeFetch
+	// From a follower.
 	typeReady
-	typeSealed
+	typeHistory
 	typeResume
 	typeLiveAccepted
-	// Reports, from the replica.
+	// Reports, from a follower.
 	typeBackfillAccepted
 	typeDurable
 	typeDropped
@@ -45,26 +47,43 @@ const (
 
 // bodySizes excludes frames and entries.
 var bodySizes = [messageTypeCount]int{
-	typeLive: 8, typeProbe: 12 + 8*media.SeriesCount, typeResume: 12, typeLiveAccepted: 8,
+	typeLive: 9, typeProbe: 13 + positionSize, typeFetch: positionSize, typeReady: positionSize, typeResume: 12, typeLiveAccepted: 8,
 	typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
 }
 
+// liveFlags apply to all frames of a live message.
+type liveFlags uint8
+
+const (
+	// flagStore asks the follower for the frames' second copy.
+	flagStore liveFlags = 1 << iota
+	// flagFollowsReleased says that every earlier frame has been accepted by a follower, so that this one may skip them.
+	flagFollowsReleased
+)
+
 type message struct {
 	kind   messageType
+	flags  liveFlags
+	demand media.Demand
 	camera media.CameraID
 	epoch  media.Epoch
-	// liveCount is the number of live frames of this epoch, in all series, that the sender had sent
-	// (owner) or accepted (replica) before this message.
-	liveCount uint64
 	// attempt matches a resume to its probe.
-	attempt      uint32
-	lastAccepted media.SeriesSequences
-	sequences    media.SequenceRange
-	frame        media.Frame
-	// entries is the rest of a parsed live message.
+	attempt uint32
+	// liveCount is the number of live frames of this epoch, in all series, that the sender had sent
+	// (owner) or accepted (follower) before this message. It includes those that the follower skips.
+	liveCount uint64
+	position  position
+	sequences media.SequenceRange
+	frame     media.Frame
+	// entries is the rest of a parsed live or history message.
 	entries []byte
-	// buffer holds a received message of the owner.
+	// buffer holds a received message that has frames.
 	buffer *media.Buffer
+}
+
+// startsEpoch reports whether m is one of the messages by which members find each other in an epoch.
+func (m *message) startsEpoch() bool {
+	return m.kind == typeReady || m.kind == typeProbe || m.kind == typeFetch
 }
 
 // ParseCamera returns the camera of a message, or zero if it is too short.
@@ -83,19 +102,20 @@ func (m *message) appendHeader(buffer []byte) []byte {
 	switch m.kind {
 	case typeBackfill:
 		return m.frame.AppendHeader(buffer)
-	case typeLive, typeLiveAccepted:
+	case typeHistory:
+		return buffer
+	case typeLive:
+		return append(binary.BigEndian.AppendUint64(buffer, m.liveCount), byte(m.flags))
+	case typeLiveAccepted:
 		return binary.BigEndian.AppendUint64(buffer, m.liveCount)
 	case typeProbe, typeResume:
 		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
-		buffer = binary.BigEndian.AppendUint32(buffer, m.attempt)
-		if m.kind == typeProbe {
-			for _, sequence := range m.lastAccepted {
-				buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
-			}
+		if buffer = binary.BigEndian.AppendUint32(buffer, m.attempt); m.kind == typeProbe {
+			buffer = m.position.appendEncoding(append(buffer, byte(m.demand)))
 		}
 		return buffer
-	case typeReady, typeSealed:
-		return buffer
+	case typeReady, typeFetch:
+		return m.position.appendEncoding(buffer)
 	default:
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.sequences.Start))
 		return binary.BigEndian.AppendUint64(buffer, uint64(m.sequences.End))
@@ -119,20 +139,20 @@ func parseMessage(data []byte) (m message, err error) {
 	}
 	switch m.kind {
 	case typeLive:
-		m.liveCount, m.entries = binary.BigEndian.Uint64(body), body[8:]
+		m.liveCount, m.flags, m.entries = binary.BigEndian.Uint64(body), liveFlags(body[8]), body[9:]
+	case typeHistory:
+		m.entries = body
 	case typeBackfill:
 		m.frame, _, err = media.ParseFrame(body)
 	case typeLiveAccepted:
 		m.liveCount = binary.BigEndian.Uint64(body)
 	case typeProbe, typeResume:
 		m.liveCount = binary.BigEndian.Uint64(body)
-		m.attempt = binary.BigEndian.Uint32(body[8:])
-		if m.kind == typeProbe {
-			for series := range m.lastAccepted {
-				m.lastAccepted[series] = media.Sequence(binary.BigEndian.Uint64(body[12+8*series:]))
-			}
+		if m.attempt = binary.BigEndian.Uint32(body[8:]); m.kind == typeProbe {
+			m.demand, m.position = media.Demand(body[12]), parsePosition(body[13:])
 		}
-	case typeReady, typeSealed:
+	case typeReady, typeFetch:
+		m.position = parsePosition(body)
 	default:
 		m.sequences.Start = media.Sequence(binary.BigEndian.Uint64(body))
 		m.sequences.End = media.Sequence(binary.BigEndian.Uint64(body[8:]))

@@ -17,7 +17,7 @@ func FuzzHandleMessage(f *testing.F) {
 	for kind := range messageTypeCount {
 		m := message{kind: kind, camera: watchedCamera, epoch: 1, attempt: 1, sequences: newRange(0, 1)}
 		switch delivery := (media.Delivery{Frame: media.Frame{Payload: []byte{1, 2, 3}}}); kind {
-		case typeLive:
+		case typeLive, typeHistory:
 			m.entries = slices.Repeat(slices.Concat(appendEntryHeader(nil, &delivery, 1), delivery.Payload, []byte{0}), 2)
 		case typeBackfill:
 			m.frame = delivery.Frame
@@ -30,11 +30,12 @@ func FuzzHandleMessage(f *testing.F) {
 			require.NoError(t, err)
 			require.Equal(t, parsed, reparsed)
 		}
-		c := newTestCluster(t)
+		c := newThreeMemberCluster(t)
 		c.submitLive(t, 0, 2)
 		c.first.HandleMessage(c.now, c.second.config.Self, data)
 		c.second.HandleMessage(c.now, c.first.config.Self, data)
-		c.deliverMessages()
+		c.applyConfiguration(c.newConfiguration(1).AtEpoch(2), c.second, c.third)
+		c.runFor(sweepInterval)
 		for _, p := range c.listProcesses() {
 			p.RemoveCamera(watchedCamera)
 			p.RemoveCamera(unwatchedCamera)

@@ -3,44 +3,39 @@ package replication
 import (
 	"slices"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
 // ownerState is the part of a stream that only the owner uses.
 type ownerState struct {
-	// pending holds the live frames that the replica has not accepted, in the order of submission. The first
-	// sentCount of them have been sent.
-	pending   []liveFrame
-	sentCount int
+	// firstOwnedEpoch starts the unbroken series of this process's epochs, whose sessions may submit frames.
+	firstOwnedEpoch media.Epoch
+	// pending holds the live frames that no follower has accepted, in the order of submission.
+	pending []liveFrame
 	// extentDeadline is when the unsent frames are due if nobody watches.
 	extentDeadline media.Instant
 	// lastLive holds the newest live frames that are accepted or pending.
 	lastLive media.SeriesSequences
-	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
-	attempt uint32
-	// progressAt and reportedAt start the waits for an acceptance and for a commit report.
-	progressAt, reportedAt media.Instant
-	// backfill holds the sent backfill frames that the replica has not accepted, in the order sent.
-	backfill []media.Frame
-	// backfillPauseSweeps counts the sweeps until backfill resumes after dropped frames.
-	backfillPauseSweeps int
-	ledger              ledger
-
-	issuedCount   int
-	lastIssuedRun media.RunID
-	// lastGranted is the incarnation of the latest grant of this epoch.
-	lastGranted media.Incarnation
+	// followers is a slice of followerArray. It starts with the replica.
+	followers []follower
+	// storingFollower takes the second copy of new frames. It is valid while the epoch is served.
+	storingFollower *follower
+	followerArray   [2]follower
+	recoveryState
+	ledger ledger
+	copyState
+	// lastPublished holds the newest live frames that this process has passed to its fan-out.
+	lastPublished media.SeriesSequences
+	backfillState
+	grantState
 }
 
-// countSent returns the number of live frames that the owner has sent in this epoch.
-func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCount) }
-
-// Submit replicates a frame that arrived in a session of epoch. After a nil result, EventDurable or
-// EventDropped reports the frame unless the epoch ends first. After an error, neither does. A sealed epoch
-// only queues live frames, for a next epoch with the same owner.
+// Submit replicates a frame that arrived in a session of epoch. After a nil result, EventDurable or EventDropped reports the frame
+// while CanSubmit is true. After an error, neither does. An epoch that is sealed or has yet to start only queues live frames.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
 	s := r.streams.Get(delivery.Camera)
-	if s == nil || s.role != roleOwner || s.record.Epoch != epoch {
+	if !s.canSubmit(epoch) {
 		return ErrStaleEpoch
 	}
 	switch r.startSweeping(s); {
@@ -50,11 +45,20 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 		return ErrWithheld
 	case delivery.Live && s.isDecodableLive(&delivery.Frame):
 		return r.submitLive(now, s, delivery)
-	case s.IsSealed:
+	case !s.isServing():
 		return ErrStaleEpoch
 	default:
 		return r.submitBackfill(s, delivery.Frame)
 	}
+}
+
+// CanSubmit reports whether this process has owned epoch and, as far as it knows, every epoch of camera that has served since.
+func (r *Replicator) CanSubmit(camera media.CameraID, epoch media.Epoch) bool {
+	return r.streams.Get(camera).canSubmit(epoch)
+}
+
+func (s *stream) canSubmit(epoch media.Epoch) bool {
+	return s != nil && s.isOwner && s.firstOwnedEpoch <= epoch && epoch <= s.record.Epoch
 }
 
 // isDecodableLive reports whether frame directly follows the last live frame of its series, or is a later
@@ -72,7 +76,12 @@ func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Del
 	}
 	s.lastFrameAt = now
 	setStatusField(r, s, &s.IsActive, true)
-	r.enqueueLive(s, liveFrame{delivery, now})
+	delivery.RetainPayload()
+	s.pending = append(s.pending, liveFrame{Delivery: delivery, receivedAt: now})
+	s.extendExtent(&s.pending[len(s.pending)-1])
+	s.lastLive[delivery.Sequence.Series()] = delivery.Sequence
+	s.ledger.unacknowledged.AddSequence(delivery.Sequence)
+	r.memory.liveBytes += getFrameBytes(&delivery.Frame)
 	if s.isWatched() || delivery.Sequence.Series() == media.SeriesEvent || !r.memory.fitsExtents() {
 		r.sendPending(now, s)
 	}
@@ -83,96 +92,76 @@ func (s *stream) isWithheld(captureTime media.Timestamp) bool {
 	return slices.ContainsFunc(s.record.Withheld, func(withheld media.TimeRange) bool { return withheld.Contains(captureTime) })
 }
 
-func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
-	frame.RetainPayload()
-	s.pending = append(s.pending, frame)
-	s.extendExtent(&frame)
-	s.lastLive[frame.Sequence.Series()] = frame.Sequence
-	s.ledger.unacknowledged.AddSequence(frame.Sequence)
-	r.memory.liveBytes += getFrameBytes(&frame.Frame)
+func (s *stream) findFollower(member mesh.Member) *follower {
+	for index := range s.followers {
+		if s.followers[index].member == member {
+			return &s.followers[index]
+		}
+	}
+	return nil
 }
 
-// sendPending sends the stream's unsent live frames if they are due and their lane is not congested.
-func (r *Replicator) sendPending(now media.Instant, s *stream) {
-	if s.IsSealed || !s.IsSynchronized || !r.isExtentDue(now, s) || r.isCongested(s, s.selectLiveKind()) {
+func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *follower, m *message) {
+	if m.kind == typeReady {
+		r.handleReady(now, s, f, &m.position)
 		return
 	}
-	if s.sentCount == 0 {
-		s.progressAt = now
+	if !s.isRecovered {
+		return // The first probe has the follower repeat its reports.
 	}
-	for s.sentCount < len(s.pending) {
-		extent := r.selectExtent(s)
-		r.sendMessage(s, &message{kind: typeLive, liveCount: s.countSent()}, extent...)
-		s.sentCount += len(extent)
-	}
-}
-
-// sendProbe asks the replica what it has accepted. The probe follows the frames on their lane, so a slow
-// replica is told apart from lost frames and causes no retransmission.
-func (r *Replicator) sendProbe(now media.Instant, s *stream) {
-	s.progressAt, s.reportedAt = now, now
-	r.sendMessage(s, &message{kind: typeProbe, attempt: s.attempt, liveCount: s.countSent(), lastAccepted: s.lastAccepted})
-}
-
-func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *message) {
 	switch m.kind {
+	case typeHistory:
+		r.publishFetched(now, s, f, m)
 	case typeLiveAccepted:
-		r.releaseAccepted(now, s, m.liveCount)
+		r.handleAcceptance(now, s, f, m.liveCount)
 	case typeBackfillAccepted:
-		r.storeBackfill(s, m.sequences.Start)
+		r.storeBackfill(now, s, f, m.sequences.Start)
 	case typeDurable:
-		r.markSynced(s, roleReplica, m.sequences)
+		r.markSynced(s, copySecond, m.sequences)
 	case typeDropped:
+		f.markSlow(now)
 		r.dropFrames(s, m.sequences)
-	case typeReady:
-		if !s.IsSynchronized {
-			r.sendProbe(now, s)
-		}
 	case typeResume:
-		if m.attempt == s.attempt {
-			r.resumeTransfer(now, s, m.liveCount)
+		if m.attempt == f.attempt {
+			r.resumeTransfer(now, s, f, m.liveCount)
 		}
-	case typeSealed:
-		r.Seal(m.camera)
 	default:
 		r.statistics.MalformedMessages++
 	}
-}
-
-// resumeTransfer sends every pending frame after the replica's first acceptedCount.
-func (r *Replicator) resumeTransfer(now media.Instant, s *stream, acceptedCount uint64) {
-	if s.IsSynchronized {
-		r.statistics.Retransmissions++
-	}
-	r.releaseAccepted(now, s, acceptedCount)
-	s.attempt++
-	setStatusField(r, s, &s.IsSynchronized, true)
-	r.resendPending(now, s)
-}
-
-// resendPending makes every unaccepted frame due. The replica ignores second copies.
-func (r *Replicator) resendPending(now media.Instant, s *stream) {
-	s.sentCount, s.extentDeadline = 0, now
-	r.sendPending(now, s)
 }
 
 // releaseAccepted publishes and stores the pending frames that are among the epoch's first acceptedCount.
 func (r *Replicator) releaseAccepted(now media.Instant, s *stream, acceptedCount uint64) {
 	count := 0
 	for ; count < len(s.pending) && s.acceptedCount < acceptedCount; count++ {
-		frame := s.pending[count]
-		r.effects.Publications = append(r.effects.Publications, Publication{s.record.Epoch, frame.Delivery})
-		r.storeOnOwner(s, frame.Frame)
-		r.effects.expired = append(r.effects.expired, frame.Frame)
+		frame := &s.pending[count]
+		r.effects.Publications = append(r.effects.Publications, Publication{PublicationReleased, s.record.Epoch, frame.Delivery})
 		r.memory.liveBytes -= getFrameBytes(&frame.Frame)
 		s.countAccepted(&frame.Frame)
-		s.progressAt = now
+		s.lastPublished[frame.Sequence.Series()] = frame.Sequence
+		r.storeOnOwner(now, s, &frame.Frame, frame.storingNode)
 	}
 	s.pending = slices.Delete(s.pending, 0, count)
-	s.sentCount = max(0, s.sentCount-count)
 }
 
-func (r *Replicator) storeOnOwner(s *stream, frame media.Frame) {
+// storeOnOwner appends an accepted frame, which was sent to storingNode for its second copy. It takes over the frame's reference.
+func (r *Replicator) storeOnOwner(now media.Instant, s *stream, frame *media.Frame, storingNode mesh.NodeID) {
 	r.statistics.AcceptedFrames++
-	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, frame})
+	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, *frame})
+	r.retainUnsynced(now, s, frame, storingNode)
+}
+
+// discardSubmitted forgets the frames and the sessions of earlier epochs. The camera resends those frames after its next handshake.
+func (r *Replicator) discardSubmitted(s *stream) {
+	for index := range s.pending {
+		r.memory.liveBytes -= getFrameBytes(&s.pending[index].Frame)
+	}
+	s.pending, s.ledger, s.firstOwnedEpoch = nil, ledger{}, s.record.Epoch
+	r.releaseBackfill(s, len(s.backfill))
+	r.releaseSettled(s)
+}
+
+func (r *Replicator) endOwnership(s *stream) {
+	r.discardSubmitted(s)
+	s.isOwner, s.ownerState = false, ownerState{}
 }

@@ -17,6 +17,7 @@ func (r *Replicator) PrefetchStreams(cameras []media.CameraID) {
 	for _, s := range streams {
 		prefetch.Value(s.record)
 		prefetch.Last(s.pending)
+		prefetch.Last(s.unsynced)
 		prefetch.Last(s.ledger.unacknowledged)
 		prefetch.Last(s.histories[media.SeriesMain].frames)
 	}

@@ -7,7 +7,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// Replicator is one process's side of a set of cameras for which it is owner or replica.
+// Replicator is one process's side of a set of cameras of which it is a member.
 type Replicator struct {
 	config  Config
 	effects *Effects
@@ -48,20 +48,26 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 	switch {
 	case err != nil:
 		r.statistics.MalformedMessages++
-	case s == nil || s.record.Epoch != m.epoch || s.partner != from:
-		r.statistics.StaleMessages++
-	case s.IsSealed:
-		r.statistics.StaleMessages++
-		if m.kind == typeProbe {
-			r.sendMessage(s, &message{kind: typeSealed})
-		}
-	case s.role == roleOwner:
-		r.handleReplicaMessage(now, s, &m)
+	case s == nil || s.record.Epoch != m.epoch || s.IsSealed:
+		r.handleOtherEpoch(s, from, &m)
 	default:
-		m.buffer = media.NewBuffer(data)
-		m.frame.SetBuffer(m.buffer)
-		r.effects.expired = append(r.effects.expired, m.frame)
-		r.handleOwnerMessage(now, s, &m)
+		if m.kind == typeLive || m.kind == typeBackfill || m.kind == typeHistory {
+			m.buffer = media.NewBuffer(data)
+			m.frame.SetBuffer(m.buffer)
+			r.effects.expired = append(r.effects.expired, m.frame)
+		}
+		r.dispatchMessage(now, s, from, &m)
+	}
+}
+
+// dispatchMessage takes a message of the running epoch.
+func (r *Replicator) dispatchMessage(now media.Instant, s *stream, from mesh.Member, m *message) {
+	if f := s.findFollower(from); f != nil {
+		r.handleFollowerMessage(now, s, f, m)
+	} else if !s.isOwner && from == s.record.Owner {
+		r.handleOwnerMessage(now, s, m)
+	} else {
+		r.statistics.StaleMessages++
 	}
 }
 
@@ -87,8 +93,12 @@ func (r *Replicator) Tick(now media.Instant) {
 		if isSettleDue {
 			s.reported[0], s.reported[1] = s.reported[1][:0], s.reported[0]
 		}
-		if s.role == roleOwner && !s.IsSealed {
+		switch {
+		case s.IsSealed:
+		case s.isOwner:
 			r.sweepOwnedStream(now, s, isSettleDue)
+		case s.isReadyDue() && now.Sub(s.readySentAt) >= probeTimeout:
+			r.sendReady(now, s)
 		}
 	}
 }
@@ -104,20 +114,25 @@ func (s *stream) hasTimeouts() bool {
 	if s.IsActive || len(s.reported[0])+len(s.reported[1]) > 0 {
 		return true
 	}
-	return s.role == roleOwner && !s.IsSealed &&
-		(!s.IsSynchronized || len(s.pending)+len(s.backfill)+len(s.ledger.unacknowledged)+s.backfillPauseSweeps > 0)
+	if !s.isOwner {
+		return !s.IsSealed && s.isReadyDue()
+	}
+	return !s.IsSealed && (slices.ContainsFunc(s.followers, func(f follower) bool { return f.isAnswerDue() }) ||
+		len(s.pending)+len(s.backfill)+len(s.ledger.unacknowledged)+s.backfillPauseSweeps > 0)
 }
 
 func (r *Replicator) sweepOwnedStream(now media.Instant, s *stream, isSettleDue bool) {
+	if r.advanceRecovery(now, s); s.recoveryDeadline != media.Never {
+		r.probeOverdueFollowers(now, s)
+	}
+	if !s.isRecovered {
+		return
+	}
 	s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)
+	r.updateStoringFollower(now, s)
 	r.sendPending(now, s)
-	if len(s.ledger.synced[roleOwner]) == 0 {
-		s.reportedAt = now
-	}
-	isAcceptanceOverdue := (!s.IsSynchronized || s.sentCount > 0) && now.Sub(s.progressAt) >= probeTimeout
-	if isAcceptanceOverdue || now.Sub(s.reportedAt) >= reportTimeout {
-		r.sendProbe(now, s)
-	}
+	r.repeatSecondCopies(now, s)
+	r.probeForReports(now, s)
 	if isSettleDue {
 		r.dropExpired(s)
 	}

@@ -37,8 +37,8 @@ func TestSealOnTheReplicaStopsTheOwner(t *testing.T) {
 	c.runFor(time.Second)
 	assert.Empty(t, c.first.published)
 	assert.Empty(t, slices.Concat(c.first.appended, c.second.appended))
-	assert.Equal(t, []media.Epoch{1}, c.first.endedEpochs)
-	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 2, false)), ErrStaleEpoch)
+	assert.Empty(t, c.second.accepted)
+	assert.Contains(t, c.second.peerEpochs, media.Epoch(1), "the owner is told of the later record")
 }
 
 func TestSealedOwnerNeitherSendsNorPublishesQueuedFrames(t *testing.T) {
@@ -130,7 +130,7 @@ func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 func TestHistoryOfAnUnwatchedCameraKeepsAShorterTail(t *testing.T) {
 	var h history
 	for counter := range uint32(12) {
-		frame := liveFrame{newDelivery(unwatchedCamera, counter, true), media.Instant(time.Duration(counter) * 100 * time.Millisecond)}
+		frame := liveFrame{Delivery: newDelivery(unwatchedCamera, counter, true), receivedAt: media.Instant(time.Duration(counter) * 100 * time.Millisecond)}
 		h.pushFrame(retainedFrame{liveFrame: frame}, true, false)
 	}
 	var counters []uint32
@@ -218,7 +218,7 @@ func TestFrameOfAWithheldTimeIsNotAccepted(t *testing.T) {
 	c := newTestCluster(t)
 	withholding := newRecord(watchedCamera, 1, c.first, c.second)
 	withholding.Withheld = []media.TimeRange{{Start: 10, End: 20}}
-	c.first.ApplyRecord(c.now, withholding)
+	c.first.ApplyRecord(c.now, withholding, false)
 	for _, isLive := range []bool{false, true} {
 		delivery := newDelivery(watchedCamera, 0, isLive)
 		delivery.CaptureTime = 10

@@ -1,49 +1,45 @@
 package replication
 
 import (
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// stream is this process's state for one epoch of one camera.
+// stream is this process's state for one camera of which it is a member. It lasts while each epoch directly follows the last.
 type stream struct {
 	record  *record.Record
-	role    role
-	partner mesh.Member
+	isOwner bool
 
 	Status
 	// isSwept says that Replicator.sweptStreams lists the stream.
 	isRemoved, isSwept bool
-	// lastAccepted holds the newest live frames that a replica accepted in this or an inherited epoch,
-	// so no viewer has newer ones.
-	lastAccepted media.SeriesSequences
-	// lastRun is the agent run of the newest of those frames, or zero if that is unknown.
-	lastRun media.RunID
-	// acceptedCount is the number of live frames, of all series, that the replica accepted in this epoch.
+	position
+	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
-	// histories are empty on the owner, whose fan-out has the frames.
-	histories [media.SeriesCount]history
-	// reported holds the frames that the replica has reported as synced in this settleInterval and the last.
-	reported [2]media.SequenceSet
 
+	followerState
 	ownerState
+	// earlyMessages came under a later epoch, ahead of its record.
+	earlyMessages []earlyMessage
 }
 
 // Status is what takeover and hand-over need to know about a camera of this process.
 type Status struct {
 	// Demand is the viewers' latest, even if that was in the preceding epoch.
 	Demand media.Demand
-	// IsActive is set while the camera sends live frames.
+	// IsActive is set while this member gets the camera's live frames.
 	IsActive bool
-	// IsSynchronized is set once a probe has been answered (owner) or received (replica), so that the replica
+	// IsSynchronized is set once a probe has been answered (owner) or received (follower), so that a follower
 	// knows where the live sequences continue.
 	IsSynchronized bool
 	IsSealed       bool
 }
 
 func (s *stream) isWatched() bool { return s.Demand.Has(media.DemandWatched) }
+
+// isServing reports whether this process owns the epoch, and may replicate and acknowledge under it.
+func (s *stream) isServing() bool { return s.isRecovered && !s.IsSealed }
 
 // setStatusField sets field, which is in s.Status, and reports a change.
 func setStatusField[T comparable](r *Replicator, s *stream, field *T, value T) {
@@ -63,74 +59,89 @@ func (r *Replicator) Status(camera media.CameraID) Status {
 
 // SetDemand sets the priority of a camera that this process owns.
 func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand media.Demand) {
-	s := r.getOwnedStream(camera)
-	if s == nil {
+	s := r.getServedStream(camera)
+	if s == nil || s.Demand == demand {
 		return
 	}
 	wasWatched := s.isWatched()
-	if setStatusField(r, s, &s.Demand, demand); s.isWatched() != wasWatched {
-		// The next frames could overtake those in flight on the other lane.
-		r.resendPending(now, s)
-	}
-}
-
-// ApplyRecord starts and ends epochs according to a committed record. A camera's records must be
-// applied in the order of their revisions; some may be skipped.
-func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
-	previous := r.streams.Get(committed.Camera)
-	if previous != nil && previous.record.Configuration == committed.Configuration {
-		previous.record = committed
+	if setStatusField(r, s, &s.Demand, demand); s.isWatched() == wasWatched {
 		return
 	}
-	if !committed.HasMember(r.config.Self) {
-		r.RemoveCamera(committed.Camera)
-		return
-	}
-	s := &stream{record: committed, role: roleReplica, partner: committed.GetPartner(r.config.Self), lastFrameAt: now}
-	if committed.Owner == r.config.Self {
-		s.role = roleOwner
-	}
-	// After a skipped or unsealed epoch, viewers may have frames that this process has not seen.
-	if previous != nil && previous.record.Epoch+1 == committed.Epoch && !committed.IsUnsealed(previous.record.Epoch) &&
-		previous.record.KeyGeneration == committed.KeyGeneration {
-		r.inheritFrames(s, previous)
-	}
-	r.RemoveCamera(committed.Camera)
-	r.streams.Set(committed.Camera, s)
 	r.startSweeping(s)
-	if s.role == roleOwner {
-		r.sendProbe(now, s)
-	} else {
-		r.sendMessage(s, &message{kind: typeReady})
+	for index := range s.followers {
+		f := &s.followers[index]
+		if s.isRecipient(f) {
+			// The next frames could overtake those in flight on the other lane.
+			r.resendPending(now, s, f)
+		} else {
+			r.sendProbe(now, s, f) // No further frame tells it of the demand.
+		}
 	}
 }
 
-// inheritFrames continues the live sequence of the preceding epoch. A promoted replica publishes the
-// frames that it accepted, under the epoch in which it accepted them, and an owner sends its unaccepted
-// frames to its new replica. The camera resends the accepted frames that have no acknowledgement;
-// journal/failover.md has the cost of copying them between the nodes instead.
-func (r *Replicator) inheritFrames(s, previous *stream) {
-	s.lastAccepted, s.lastRun = previous.lastAccepted, previous.lastRun
-	s.Status = Status{Demand: previous.Demand, IsActive: previous.IsActive}
-	if s.role != roleOwner {
+// ApplyRecord starts and ends epochs according to a record, which is at the epoch that this process has promised. A camera's records
+// must be applied in order; some may be skipped. isWaiting forbids the owner to serve, until the record is applied again without it.
+func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWaiting bool) {
+	s := r.streams.Get(current.Camera)
+	switch {
+	case !current.HasMember(r.config.Self):
+		r.RemoveCamera(current.Camera)
 		return
+	case s != nil && s.record.Configuration == current.Configuration:
+		s.record = current
+	default:
+		s = r.startEpoch(now, s, current)
 	}
-	s.lastLive = s.lastAccepted
-	for _, series := range media.SeriesByPriority {
-		for _, frame := range previous.histories[series].frames {
-			frame.RetainedBytes = uint32(frame.bytes)
-			r.effects.Publications = append(r.effects.Publications, Publication{previous.record.Epoch, frame.Delivery})
+	if s.isOwner && s.recoveryDeadline == media.Never && !isWaiting {
+		s.recoveryDeadline = now.Add(recoveryTimeout)
+	}
+	r.startSweeping(s)
+	r.handleEarlyMessages(now, s)
+	r.advanceRecovery(now, s)
+}
+
+// startEpoch returns the stream of the record's epoch, which is previous if that can continue.
+func (r *Replicator) startEpoch(now media.Instant, previous *stream, current *record.Record) *stream {
+	s := previous
+	// After a skipped or unsealed configuration, viewers may have frames that this process has not seen.
+	if s != nil && current.Follows(s.record.Configuration) && !current.IsUnsealed(s.record.Epoch) && s.record.KeyGeneration == current.KeyGeneration {
+		r.Seal(current.Camera)
+		r.inheritFrames(s, current)
+	} else {
+		r.RemoveCamera(current.Camera)
+		if s = (&stream{lastFrameAt: now}); previous != nil {
+			s.earlyMessages = previous.earlyMessages
 		}
+		r.streams.Set(current.Camera, s)
 	}
-	for _, frame := range previous.pending {
-		r.enqueueLive(s, frame)
-		previous.ledger.removeRange(frame.Sequence.ToRange())
+	former := s.record
+	s.record, s.acceptedCount, s.IsSynchronized, s.IsSealed = current, 0, false, false
+	if current.Owner == r.config.Self {
+		r.startOwnership(s, former)
+	} else {
+		r.sendReady(now, s)
 	}
-	if previous.role == roleOwner {
-		r.emitEvent(s, EventEpochContinued, media.SequenceRange{})
-		for _, sequences := range previous.ledger.unacknowledged {
-			r.emitEvent(s, EventDropped, sequences)
-		}
+	return s
+}
+
+// inheritFrames carries the live sequences of the epoch that has ended over to the next. A promoted follower publishes the frames that
+// it accepted. The camera resends those that have no acknowledgement; journal/failover.md has the cost of copying them between the nodes.
+func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
+	// A follower may have accepted, and shown, any frame that an owner has sent.
+	s.minIncarnation = max(s.minIncarnation, getNewestIncarnation(&s.lastLive))
+	switch {
+	case next.IsSameAs(s.record.Configuration):
+	case s.coverage != coverageComplete:
+		s.coverage = coverageNone
+	case s.record.HasStandby():
+		s.coverage = coveragePartial
+	}
+	switch isOwner := next.Owner == r.config.Self; {
+	case isOwner && !s.isOwner:
+		s.lastLive, s.lastPublished = s.lastAccepted, s.lastAccepted
+		r.publishHistory(s, next.Epoch)
+	case !isOwner && s.isOwner:
+		r.endOwnership(s)
 	}
 }
 
@@ -142,7 +153,7 @@ func (r *Replicator) Seal(camera media.CameraID) {
 		return
 	}
 	setStatusField(r, s, &s.IsSealed, true)
-	if s.role == roleOwner {
+	if s.isOwner {
 		r.emitEvent(s, EventEpochEnded, media.SequenceRange{})
 	}
 }
@@ -155,25 +166,22 @@ func (r *Replicator) RemoveCamera(camera media.CameraID) {
 	}
 	r.Seal(camera)
 	r.releaseHistory(s)
-	r.releaseBackfill(s, len(s.backfill))
-	for index := range s.pending {
-		r.memory.liveBytes -= getFrameBytes(&s.pending[index].Frame)
-	}
-	s.ownerState, s.isRemoved = ownerState{}, true
+	r.endOwnership(s)
+	s.isRemoved = true
 	r.streams.Set(camera, nil)
 }
 
-// getOwnedStream returns the camera's stream if this process owns it and it is not sealed.
-func (r *Replicator) getOwnedStream(camera media.CameraID) *stream {
-	if s := r.streams.Get(camera); s != nil && s.role == roleOwner && !s.IsSealed {
+// getServedStream returns the camera's stream if this process serves its epoch.
+func (r *Replicator) getServedStream(camera media.CameraID) *stream {
+	if s := r.streams.Get(camera); s != nil && s.isServing() {
 		return s
 	}
 	return nil
 }
 
-// countAccepted records that the replica has accepted the next live frame.
+// countAccepted records that a follower has accepted the next live frame.
 func (s *stream) countAccepted(frame *media.Frame) {
-	s.acceptedCount++
-	s.lastAccepted.Advance(frame.Sequence)
-	s.lastRun = frame.Run
+	if s.acceptedCount++; s.lastAccepted.Advance(frame.Sequence) {
+		s.lastRun = frame.Run
+	}
 }

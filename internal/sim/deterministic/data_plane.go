@@ -95,3 +95,18 @@ func (f checkedFanout) PublishAccepted(epoch media.Epoch, delivery media.Deliver
 	f.sim.getCamera(delivery.Camera).checkRelease(&delivery.Frame, epoch, "published")
 	f.Hub.PublishAccepted(epoch, delivery)
 }
+
+// PublishRecovered checks the frame under the latest epoch before the given one in which a second member had it.
+func (f checkedFanout) PublishRecovered(epoch media.Epoch, delivery media.Delivery) {
+	c, acceptedEpoch := f.sim.getCamera(delivery.Camera), epoch
+	if captured := c.findCapture(&delivery.Frame); captured != nil {
+		acceptedEpoch = 0
+		for _, candidate := range captured.acceptedEpochs {
+			if candidate < epoch {
+				acceptedEpoch = max(acceptedEpoch, candidate)
+			}
+		}
+	}
+	c.checkRelease(&delivery.Frame, acceptedEpoch, "recovered")
+	f.Hub.PublishRecovered(epoch, delivery)
+}

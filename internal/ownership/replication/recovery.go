@@ -1,0 +1,174 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+const (
+	// recoveryTimeout is how long an owner waits for the position of a second member. It then issues a new incarnation, which costs a gap.
+	recoveryTimeout = 500 * time.Millisecond
+	// fetchTimeout is how long new live frames wait for the earlier ones that only a follower has.
+	fetchTimeout = 200 * time.Millisecond
+	// maxEarlyMessages has room for a ready of each follower, or for a fetch and the probes of the owner.
+	maxEarlyMessages = 4
+)
+
+// recoveryState is how an owner finds where the live sequences continue, before it grants a session or sends a frame.
+type recoveryState struct {
+	isRecovered bool
+	// partialCount counts the members, this one included, whose positions have coveragePartial.
+	partialCount uint8
+	// recoveryDeadline is media.Never while an earlier configuration may be running.
+	recoveryDeadline media.Instant
+	// fetchDeadline is in the future while frames up to lastAccepted are being fetched.
+	fetchDeadline media.Instant
+}
+
+// earlyMessage is a message for which message.startsEpoch is true. It refers to no payload.
+type earlyMessage struct {
+	from mesh.Member
+	message
+}
+
+// startOwnership starts the recovery of s.record's epoch. former is the record of the epoch that the stream continues, or nil.
+func (r *Replicator) startOwnership(s *stream, former *record.Record) {
+	if !s.isOwner {
+		s.isOwner, s.firstOwnedEpoch = true, s.record.Epoch
+	}
+	s.recoveryState, s.grantState = recoveryState{recoveryDeadline: media.Never}, grantState{}
+	if s.coverage == coveragePartial {
+		s.partialCount = 1
+	}
+	s.followers = s.followerArray[:0]
+	for _, member := range s.record.ListMembers()[1:] {
+		// In a configuration's first epoch, a follower can only add what it knows of the preceding one.
+		isAwaited := s.record.EpochIndex > 0 || s.coverage == coveragePartial && former.HasMember(member)
+		s.followers = append(s.followers, follower{member: member, isPositionAwaited: isAwaited})
+	}
+}
+
+// handleReady takes the position that a follower had when it promised the epoch.
+func (r *Replicator) handleReady(now media.Instant, s *stream, f *follower, reported *position) {
+	switch {
+	case s.isRecovered && !f.isSynchronized:
+		r.sendProbe(now, s, f)
+	case !s.isRecovered && !f.hasReported:
+		f.hasReported, f.isPositionAwaited = true, false
+		s.mergePosition(reported)
+		if reported.coverage == coveragePartial {
+			s.partialCount++
+		}
+		if reported.coverage == coverageComplete || s.partialCount == 2 {
+			s.coverage = coverageComplete
+		}
+		r.advanceRecovery(now, s)
+	}
+}
+
+// advanceRecovery starts to serve once the owner's position covers every frame that a viewer has, or cannot come to.
+func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
+	if !s.isOwner || s.isRecovered || s.IsSealed || s.recoveryDeadline == media.Never {
+		return
+	}
+	// The other two members may have served the earlier epochs of this configuration without this one.
+	hasSecondMember := s.record.EpochIndex == 0 || slices.ContainsFunc(s.followers, func(f follower) bool { return f.hasReported })
+	switch isCovered := s.coverage == coverageComplete && hasSecondMember; {
+	case !isCovered && now < s.recoveryDeadline && slices.ContainsFunc(s.followers, func(f follower) bool { return f.isPositionAwaited }):
+		return
+	case !isCovered:
+		r.discardSubmitted(s)
+		s.position = position{minIncarnation: media.NewIncarnation(s.record.Epoch, 0), coverage: coverageComplete}
+		s.lastLive = s.lastAccepted
+	case isAhead(&s.lastAccepted, &s.lastLive):
+		r.discardSubmitted(s)
+		s.lastLive = s.lastAccepted
+		r.fetchHistory(now, s)
+	}
+	s.isRecovered = true
+	if r.emitEvent(s, EventEpochStarted, media.SequenceRange{}); s.firstOwnedEpoch < s.record.Epoch {
+		r.continueLedger(s)
+	}
+	s.storingFollower = &s.followers[0]
+	s.storingFollower = r.chooseStoringFollower(now, s)
+	s.lastStoringMember = s.storingFollower.member
+	for index := range s.followers {
+		r.sendProbe(now, s, &s.followers[index])
+	}
+}
+
+// fetchHistory asks the followers of a watched camera for the frames that only they have accepted. The camera may have freed them.
+func (r *Replicator) fetchHistory(now media.Instant, s *stream) {
+	if s.isWatched() {
+		s.fetchDeadline = now.Add(fetchTimeout)
+		for index := range s.followers {
+			r.sendMessage(s, s.followers[index].member, &message{kind: typeFetch, position: position{lastAccepted: s.lastPublished}})
+		}
+	}
+}
+
+// answerFetch sends the retained frames after lastPublished.
+func (r *Replicator) answerFetch(s *stream, lastPublished *media.SeriesSequences) {
+	var missing []liveFrame
+	for _, series := range media.SeriesByPriority {
+		for _, frame := range s.histories[series].frames {
+			if frame.Sequence > lastPublished[series] {
+				// A later message of this poll may trim the history.
+				frame.RetainPayload()
+				missing, r.effects.expired = append(missing, frame.liveFrame), append(r.effects.expired, frame.Frame)
+			}
+		}
+	}
+	for len(missing) > 0 {
+		extent := selectExtent(missing)
+		r.sendMessage(s, s.record.Owner, &message{kind: typeHistory}, extent...)
+		missing = missing[len(extent):]
+	}
+}
+
+// publishFetched publishes the frames of a history message that precede this epoch's first frame.
+func (r *Replicator) publishFetched(now media.Instant, s *stream, f *follower, m *message) {
+	for entries := m.entries; len(entries) > 0 && s.acceptedCount == 0; {
+		delivery, _, rest, isValid := r.receiveEntry(now, f.member, m.buffer, entries)
+		if !isValid {
+			break
+		}
+		if entries = rest; delivery.Sequence <= s.lastAccepted[delivery.Sequence.Series()] && s.lastPublished.Advance(delivery.Sequence) {
+			r.statistics.FetchedFrames++
+			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, s.record.Epoch, delivery})
+		}
+	}
+	if !isAhead(&s.lastAccepted, &s.lastPublished) {
+		s.fetchDeadline = 0
+		r.sendPending(now, s)
+	}
+}
+
+// handleOtherEpoch takes a message that is not of the running epoch. s may be nil.
+func (r *Replicator) handleOtherEpoch(s *stream, from mesh.Member, m *message) {
+	if s != nil && m.startsEpoch() && m.epoch > s.record.Epoch {
+		// A promise reaches its proposer at the same time as the position of the member that made it.
+		s.earlyMessages = append(s.earlyMessages[max(0, len(s.earlyMessages)-maxEarlyMessages+1):], earlyMessage{from, *m})
+	} else {
+		r.statistics.StaleMessages++
+	}
+	if m.startsEpoch() {
+		r.effects.Events = append(r.effects.Events, Event{Kind: EventPeerEpoch, Peer: from.Node, Camera: m.camera, Epoch: m.epoch})
+	}
+}
+
+func (r *Replicator) handleEarlyMessages(now media.Instant, s *stream) {
+	messages := s.earlyMessages
+	s.earlyMessages = nil
+	for index := range messages {
+		if early := &messages[index]; early.epoch > s.record.Epoch {
+			s.earlyMessages = append(s.earlyMessages, *early)
+		} else if early.epoch == s.record.Epoch {
+			r.dispatchMessage(now, s, early.from, &early.message)
+		}
+	}
+}
