@@ -14,10 +14,10 @@ import (
 // KeyPrefix precedes the decimal camera ID in the key of each record.
 const KeyPrefix = "ownership/"
 
-// A restore skips restoreEpochMargin epochs, and one more for each restoreEpochInterval of the
+// A restore skips the reservation, restoreEpochMargin epochs, and one more for each restoreEpochInterval of the
 // backup's age.
 const (
-	restoreEpochMargin   = 1024
+	restoreEpochMargin   = 1024 * ReservedEpochCount
 	restoreEpochInterval = 10 * time.Second
 )
 
