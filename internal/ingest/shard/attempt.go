@@ -17,6 +17,8 @@ const (
 	maxAttempts = 4
 	// attemptTimeout is how long a Hello waits for a decision.
 	attemptTimeout = 5 * time.Second
+	// recentHelloAge is the age up to which a waiting Hello shows that the agent misses its owner.
+	recentHelloAge = time.Second
 	// maxRoundTrip is how long an answered attempt waits for its session's first packet.
 	maxRoundTrip = time.Minute
 )
@@ -91,7 +93,7 @@ func (c *camera) decideAttempt(a *attempt) {
 		// The Hello arrived before the camera had an owner. Its next copy gets the owner's token.
 		a.expiresAt = c.shard.now
 	case record.Owner != c.shard.self:
-		if c.shard.isOwnerLate(c.entry) {
+		if c.shard.isOwnerLate(c.entry) && c.shard.now.Sub(c.lastHelloAt) < recentHelloAge {
 			c.requestChange(a, coordinator.Report{IsOwnerMissed: true})
 		}
 	case c.mayReplaceSession(hello) && c.isFenced(hello.Spool):
