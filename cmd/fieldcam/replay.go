@@ -12,7 +12,8 @@ import (
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/internal/recording/export"
 )
 
@@ -37,7 +38,7 @@ func newTimelineCommand() *cobra.Command {
 
 func newReplayCommand() *cobra.Command {
 	var period client.TimeRange
-	command := newClientCommand("replay CAMERA", "Write recorded video to standard output as an H.264 Annex B stream", cobra.ExactArgs(1),
+	command := newClientCommand("replay CAMERA", "Write recorded video to standard output as an Annex B stream of H.264 or H.265", cobra.ExactArgs(1),
 		runOnCamera(func(in invocation, id client.CameraID) error {
 			if term.IsTerminal(int(os.Stdout.Fd())) {
 				return errors.New("standard output is a terminal; redirect it to a file or a player")
@@ -45,12 +46,13 @@ func newReplayCommand() *cobra.Command {
 			output := bufio.NewWriterSize(in.OutOrStdout(), downloadBufferSize)
 			filter := export.PictureFilter{IsInputMarked: true, OnOmitted: func(times client.TimeRange) { printGap(in, times, export.StateUndecodable) }}
 			defer filter.Restart()
+			writer := annexBWriter{in: in, output: output, filter: &filter}
 			for item, err := range in.client.Replay(in.ctx, id, period) {
 				if err == nil {
-					err = writeReplayItem(in, output, &filter, item)
+					err = writer.writeItem(item)
 				}
 				if err != nil {
-					return err
+					return errors.Join(err, output.Flush())
 				}
 			}
 			return output.Flush()
@@ -63,18 +65,37 @@ func printGap(in invocation, times client.TimeRange, reason string) {
 	in.PrintErrf("No video from %s to %s: %s\n", formatTimestamp(times.Start), formatTimestamp(times.End), reason)
 }
 
-func writeReplayItem(in invocation, output io.Writer, filter *export.PictureFilter, item client.ReplayItem) error {
+// annexBWriter writes the intact pictures of a replay as one stream, which has one codec.
+type annexBWriter struct {
+	in     invocation
+	output io.Writer
+	filter *export.PictureFilter
+	// codec is nil before the first picture.
+	codec *client.VideoCodec
+}
+
+func (w *annexBWriter) writeItem(item client.ReplayItem) error {
 	if item.Gap != nil {
-		printGap(in, item.Gap.TimeRange, item.Gap.Reason)
+		printGap(w.in, item.Gap.TimeRange, item.Gap.Reason)
 		return nil
 	}
-	if !filter.AcceptFrame(&item.Frame) {
+	frame := &item.Frame
+	if !w.filter.AcceptFrame(frame) {
 		return nil
 	}
-	stream, err := h264.AppendAnnexB(nil, item.Frame.Payload)
+	payload, codec := frame.Payload, frame.VideoCodec()
+	if w.codec == nil {
+		w.codec = &codec
+	} else if codec != *w.codec {
+		return fmt.Errorf("the video changes from %s to %s, and one stream cannot hold both; replay the rest with --start %s, or export the period",
+			w.codec.DisplayName(), codec.DisplayName(), frame.CaptureTime)
+	} else if w.filter.StartsDecoding(frame) {
+		payload = video.BuildRestartPayload(frame)
+	}
+	stream, err := nal.AppendAnnexB(nil, payload)
 	if err != nil {
-		return fmt.Errorf("parse frame %d as H.264: %w", item.Frame.Sequence, err)
+		return fmt.Errorf("parse frame %d as %s: %w", frame.Sequence, codec.DisplayName(), err)
 	}
-	_, err = output.Write(stream)
+	_, err = w.output.Write(stream)
 	return err
 }

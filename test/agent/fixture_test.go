@@ -127,7 +127,17 @@ type camera struct {
 }
 
 func startCluster(t testing.TB) *client.Client {
-	return clustertest.Start(t, localcluster.Options{}).Client()
+	return newClient(t, clustertest.Start(t, localcluster.Options{}))
+}
+
+// newClient returns a client that accepts every video codec.
+func newClient(t testing.TB, cluster *localcluster.Cluster) *client.Client {
+	config := cluster.ClientConfig()
+	config.VideoCodecs = []client.VideoCodec{client.CodecH265}
+	api, err := client.New(config)
+	require.NoError(t, err)
+	t.Cleanup(api.Close)
+	return api
 }
 
 func addCamera(t testing.TB, api *client.Client) *camera {

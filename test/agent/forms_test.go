@@ -2,13 +2,15 @@ package agent_test
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 	"example.com/fieldcam/test/agent/h264forms"
 )
 
@@ -23,7 +25,7 @@ func TestEveryFormReplaysAndExportsToIdenticalPictures(t *testing.T) {
 		require.NoError(t, c.startAgent("--source", "-").waitForExit())
 		c.checkRecording(clip)
 	}}
-	for _, form := range h264forms.Forms {
+	for _, form := range slices.Concat(h264forms.Forms, h264forms.H265Forms) {
 		subtests[form.Name] = func(t *testing.T) {
 			c, clip := addCamera(t, api), generateClip(t, form.Name)
 			require.NoError(t, c.startAgent("--source", clip).waitForExit())
@@ -36,18 +38,23 @@ func TestEveryFormReplaysAndExportsToIdenticalPictures(t *testing.T) {
 func (c *camera) checkRecording(clip string) {
 	expected := decodePictures(c.t, clip)
 	var byteStream []byte
+	var path string
 	for _, frame := range c.replayFrames() {
-		units, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		var err error
+		byteStream, err = nal.AppendAnnexB(byteStream, frame.Payload)
 		require.NoError(c.t, err)
-		for _, unit := range units {
-			byteStream = append(append(byteStream, 0, 0, 0, 1), unit...)
-		}
+		path = c.joinPath("replay." + frame.VideoCodec().String())
 	}
-	require.NoError(c.t, os.WriteFile(c.joinPath("replay.h264"), byteStream, 0o600))
-	require.Equal(c.t, expected.Hashes, decodePictures(c.t, c.joinPath("replay.h264")).Hashes, "replay")
+	require.NoError(c.t, os.WriteFile(path, byteStream, 0o600))
+	require.Equal(c.t, expected.Hashes, decodePictures(c.t, path).Hashes, "replay")
 
 	exported, fileCount := c.exportPictures()
 	require.Equal(c.t, expected.Hashes, exported.Hashes, "export")
+	if filepath.Ext(clip) == ".h264" || filepath.Ext(clip) == ".h265" { // ffmpeg gives such pictures no times.
+		for index := range expected.Times {
+			expected.Times[index] = time.Duration(index) * time.Second / 30
+		}
+	}
 	if fileCount == 1 { // Each file has its own time origin.
 		assert.InDeltaSlice(c.t, expected.Times, exported.Times, float64(25*time.Millisecond), "exported presentation times")
 	}

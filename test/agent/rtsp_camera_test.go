@@ -20,7 +20,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // rtspCamera loops a clip as an IP camera would: with a password and an audio track, with parameter
@@ -50,7 +50,7 @@ func startRTSPCamera(t *testing.T, address, clip string, damagedIndexes ...int) 
 	start := media.Now()
 	frameCount := 0
 	sendFrame := func(frame source.Frame) error {
-		units, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		units, err := nal.SplitLengthPrefixed(frame.Payload, nal.LengthSize)
 		if err == nil && video.SPS == nil {
 			video.SPS, video.PPS = units[0], units[1]
 			err = c.stream.Initialize()

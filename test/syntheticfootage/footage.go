@@ -16,7 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/test/agent/h264forms"
@@ -40,7 +41,7 @@ func WriteFootage(ctx context.Context, cluster *localcluster.Cluster, minuteCoun
 	if err != nil {
 		return period, err
 	}
-	keyframe := new(h264.Normalizer).Normalize(h264.SplitAnnexB(clip), true).Payload
+	keyframe := new(video.Normalizer).Normalize(nal.SplitAnnexB(clip), true).Payload
 	var writers errgroup.Group
 	nodes := cluster.Nodes()
 	for index := 1; index < len(nodes); index++ {

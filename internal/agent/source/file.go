@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// readFile reads an MP4 or MPEG-TS file, or MPEG-TS from a named pipe.
+// readFile reads an MP4, MPEG-TS or Annex B file, or one of the last two from a named pipe.
 func readFile(ctx context.Context, path string, s *stream) error {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -72,7 +72,7 @@ func isMP4Header(header []byte) bool {
 		slices.Contains([]string{"ftyp", "moov", "mdat", "free", "wide"}, string(header[4:boxHeaderSize]))
 }
 
-// readPipe reads MPEG-TS from input. A blocked read of standard input cannot be interrupted, so a
+// readPipe reads MPEG-TS or Annex B from input. A blocked read of standard input cannot be interrupted, so a
 // goroutine copies it; that goroutine ends when its read returns.
 func readPipe(ctx context.Context, input io.Reader, s *stream) error {
 	reader, writer := io.Pipe()

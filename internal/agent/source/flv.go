@@ -1,16 +1,14 @@
 package source
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
 
-	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // The packet types of audio and video tags. FLV 10.1 (annex E.4) has the first two, and Enhanced RTMP all.
@@ -20,6 +18,9 @@ const (
 	// flvCodedFramesX is video without a composition time.
 	flvCodedFramesX = 3
 )
+
+// flvCodecIDs has the ID of FLV 10.1, and the one under which many encoders sent H.265 before Enhanced RTMP.
+var flvCodecIDs = map[byte]media.VideoCodec{7: media.CodecH264, 12: media.CodecH265}
 
 // enhancedHeaderSize is that of the flags and the FourCC.
 const enhancedHeaderSize = 5
@@ -33,37 +34,39 @@ type flvDemuxer struct {
 }
 
 func newFLVDemuxer(s *stream) *flvDemuxer {
-	return &flvDemuxer{stream: s, pictures: pictureAssembler{stream: s}, lengthSize: h264.LengthSize}
+	return &flvDemuxer{stream: s, pictures: pictureAssembler{stream: s}, lengthSize: nal.LengthSize}
 }
 
-// addVideoTag fails only for another codec. It skips a malformed tag; if that was a picture, the next frame_num shows it.
+// addVideoTag fails only for another codec. It skips a malformed tag; if that was a picture, the next one's references show it.
 //
 //	| frame type, codec ID       | packet type | composition time                       | data |
 //	| 1, frame type, packet type | FourCC      | composition time, for flvCodedFrames   | data |
 func (d *flvDemuxer) addVideoTag(tag []byte, decodeTime time.Duration) error {
-	const enhancedFlag, commandFrameType, codecH264, codecH265, timeSize = 0x80, 5, 7, 12, 3
+	const enhancedFlag, commandFrameType, timeSize = 0x80, 5, 3
 	if len(tag) < enhancedHeaderSize || tag[0]>>4&7 == commandFrameType {
 		return nil
 	}
 	packetType, dataStart := tag[1], 2+timeSize
+	codec, isKnown := flvCodecIDs[tag[0]&0x0f]
 	switch lowBits := tag[0] & 0x0f; {
 	case tag[0]&enhancedFlag != 0:
-		if fourCC := string(tag[1:enhancedHeaderSize]); lowBits <= flvCodedFramesX && fourCC != "avc1" {
+		fourCC := string(tag[1:enhancedHeaderSize])
+		if codec, isKnown = videoSampleEntries[fourCC]; lowBits <= flvCodedFramesX && !isKnown {
 			return newSampleEntryError(fourCC)
 		}
 		if packetType, dataStart = lowBits, enhancedHeaderSize; packetType == flvCodedFrames {
 			dataStart = min(dataStart+timeSize, len(tag))
 		}
-	case lowBits == codecH265:
-		return CodecError{nameH265}
-	case lowBits != codecH264:
+	case !isKnown:
 		return CodecError{fmt.Sprint("FLV codec ", lowBits)}
+	}
+	if packetType <= flvCodedFramesX {
+		d.pictures.setCodec(codec)
 	}
 	switch data := tag[dataStart:]; packetType {
 	case flvSequenceStart:
-		config := &mp4.AVCDecoderConfiguration{AnyTypeBox: mp4.AnyTypeBox{Type: mp4.BoxTypeAvcC()}}
-		if _, err := mp4.Unmarshal(bytes.NewReader(data), uint64(len(data)), config, mp4.Context{}); err != nil {
-			d.stream.reportDamage(fmt.Errorf("parse the H.264 configuration: %w", err))
+		if config, err := parseDecoderConfig(codec, data); err != nil {
+			d.stream.reportDamage(err)
 		} else {
 			d.lengthSize = d.pictures.addDecoderConfig(config)
 		}

@@ -21,7 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/test/agent/h264forms"
 )
 
@@ -105,8 +106,8 @@ func TestIntraPicturesAreKeyframesInAStreamThatMarksNone(t *testing.T) {
 	assert.GreaterOrEqual(t, len(listPayloads(frames, media.TrackVideo)), 40)
 	keyframes := slices.DeleteFunc(frames, func(frame Frame) bool { return !frame.Keyframe })
 	require.Len(t, keyframes, 2)
-	assert.True(t, h264.IsBrokenLink(keyframes[0].Payload))
-	assert.False(t, h264.IsBrokenLink(keyframes[1].Payload))
+	assert.True(t, video.ParseEntryPoint(&media.Frame{Payload: keyframes[0].Payload}).IsBrokenLink)
+	assert.False(t, video.ParseEntryPoint(&media.Frame{Payload: keyframes[1].Payload}).IsBrokenLink)
 }
 
 func TestRotationOfAnMP4FileIsKept(t *testing.T) {
@@ -118,8 +119,8 @@ func TestRotationOfAnMP4FileIsKept(t *testing.T) {
 		require.NoError(t, err)
 		var byteStream []byte
 		for _, frame := range readClipFrames(t, path) {
-			require.Equal(t, h264.Orientation{QuarterTurns: degrees / 90}, h264.ReadOrientation(frame.Payload))
-			byteStream, err = h264.AppendAnnexB(byteStream, frame.Payload)
+			require.Equal(t, nal.Orientation{QuarterTurns: degrees / 90}, video.ParseEntryPoint(&media.Frame{Payload: frame.Payload}).Orientation)
+			byteStream, err = nal.AppendAnnexB(byteStream, frame.Payload)
 			require.NoError(t, err)
 		}
 		require.NoError(t, os.WriteFile(path+".h264", byteStream, 0o600))

@@ -25,7 +25,7 @@ var (
 	schemePattern = regexp.MustCompile(`^[A-Za-z]+://`)
 	hostPattern   = regexp.MustCompile(`^(\[[\w:.%-]+\]|[\pL\w.-]*)(:\d*)?$`)
 	// fileNamePattern matches a path that cannot be a mistyped URL, and so holds no password or stream key.
-	fileNamePattern = regexp.MustCompile(`(?i)^(\.{0,2}/[^/:@?=&][^:@?=&]*|[^:@?=&]*\.(mp4|m4v|mov|ts|m2ts|mts))$`)
+	fileNamePattern = regexp.MustCompile(`(?i)^(\.{0,2}/[^/:@?=&][^:@?=&]*|[^:@?=&]*\.(mp4|m4v|mov|ts|m2ts|mts|h?26[45]|hevc))$`)
 )
 
 // resolveLocation returns the reader for config.Location. With an error, only its name is valid.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // The PIDs that ffmpeg gives to the tracks of a clip.
@@ -42,7 +42,7 @@ func TestDecodeTimeStepOfReorderedRTPPicturesIsAtTheLoss(t *testing.T) {
 	for start := 30; start < 55; start++ {
 		for _, lostCount := range []int{1, 16, 60} {
 			var received []*timedFrame
-			video := newRTPVideo(newTestStream(&received))
+			video := newRTPVideo(newTestStream(&received), media.CodecH264)
 			for _, packet := range slices.Concat(packets[:start], packets[start+lostCount:]) {
 				video.addPacket(packet)
 			}
@@ -57,7 +57,7 @@ func TestDecodeTimeStepOfReorderedRTPPicturesIsAtTheLoss(t *testing.T) {
 
 // convertToAnnexB returns the NAL units of a frame's payload with start codes between them.
 func convertToAnnexB(t *testing.T, payload []byte) []byte {
-	units, err := h264.SplitLengthPrefixed(payload, h264.LengthSize)
+	units, err := nal.SplitLengthPrefixed(payload, nal.LengthSize)
 	require.NoError(t, err)
 	return bytes.Join(units, startCode)
 }

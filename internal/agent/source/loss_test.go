@@ -17,7 +17,8 @@ import (
 
 	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 func demuxFrames(t *testing.T, clip []byte) (frames []*timedFrame) {
@@ -34,7 +35,7 @@ func checkDamageMarks(t *testing.T, original []Frame, received []*timedFrame, lo
 			continue
 		}
 		remaining := original[previousIndex+1:]
-		skippedCount := slices.IndexFunc(remaining, func(candidate Frame) bool { return hasSameSlices(candidate.Payload, frame.Payload) })
+		skippedCount := slices.IndexFunc(remaining, func(candidate Frame) bool { return hasSameSlices(frame.Codec, candidate.Payload, frame.Payload) })
 		require.True(t, skippedCount == 0 || skippedCount > 0 && frame.Keyframe,
 			"%s: the picture after %d is not marked", loss, previousIndex)
 		previousIndex += 1 + skippedCount
@@ -43,17 +44,21 @@ func checkDamageMarks(t *testing.T, original []Frame, received []*timedFrame, lo
 	require.GreaterOrEqual(t, intactCount, len(original)/3, loss)
 }
 
-func hasSameSlices(first, second []byte) bool {
+func hasSameSlices(codec media.VideoCodec, first, second []byte) bool {
 	listSlices := func(payload []byte) [][]byte {
-		units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize)
-		return slices.DeleteFunc(units, func(unit []byte) bool { return !h264.IsSlice(unit) })
+		units, _ := nal.SplitLengthPrefixed(payload, nal.LengthSize)
+		return slices.DeleteFunc(units, func(unit []byte) bool { return video.GetSyntax(codec).GetRole(unit) != nal.RoleSlice })
 	}
 	return slices.EqualFunc(listSlices(first), listSlices(second), bytes.Equal)
 }
 
 func TestNoLossLeavesACorruptPictureUnmarked(t *testing.T) {
 	t.Parallel()
-	path, clip := encodeClip(t, "clip.ts", slicedClipOptions)
+	checkEveryLossIsMarked(t, slicedClipOptions)
+}
+
+func checkEveryLossIsMarked(t *testing.T, encoderOptions string) {
+	path, clip := encodeClip(t, "clip.ts", encoderOptions)
 	original := readClipFrames(t, path)
 	t.Run("RTP", func(t *testing.T) {
 		for _, marksSlices := range []bool{false, true} {
@@ -61,7 +66,7 @@ func TestNoLossLeavesACorruptPictureUnmarked(t *testing.T) {
 			for start := range len(packets) - 10 {
 				for _, count := range []int{1, 2, 9} {
 					var received []*timedFrame
-					video := newRTPVideo(newTestStream(&received))
+					video := newRTPVideo(newTestStream(&received), original[0].Codec)
 					for _, packet := range slices.Concat(packets[:start], packets[start+count:]) {
 						video.addPacket(packet)
 					}
@@ -93,7 +98,7 @@ func TestNoLossLeavesACorruptPictureUnmarked(t *testing.T) {
 			var received []*timedFrame
 			pictures := pictureAssembler{stream: newTestStream(&received)}
 			for _, frame := range slices.Concat(original[:omitted], original[omitted+1:]) {
-				pictures.addLengthPrefixed(frame.Payload, h264.LengthSize, 0, 0)
+				pictures.addLengthPrefixed(frame.Payload, nal.LengthSize, 0, 0)
 			}
 			checkDamageMarks(t, original, received, fmt.Sprint("picture ", omitted))
 		}
@@ -266,7 +271,7 @@ func TestLastPictureOfAConnectionThatMarksEachSliceIsDamagedOnlyIfItLacksOne(t *
 	frames, _ := encodeSlicedFrames(t)
 	var units [][]byte
 	for _, frame := range frames {
-		split, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		split, err := nal.SplitLengthPrefixed(frame.Payload, nal.LengthSize)
 		require.NoError(t, err)
 		units = append(units, split...)
 	}

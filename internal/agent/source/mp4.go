@@ -10,17 +10,15 @@ import (
 	"math"
 	"time"
 
-	"github.com/abema/go-mp4"
-
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // g711PacketSize is the size up to which the one-byte samples of G.711 are joined: 40 ms of mono at 8 kHz.
 const g711PacketSize = 320
 
 var videoCodecNames = map[string]string{
-	"hvc1": nameH265, "hev1": nameH265, "av01": "AV1", "vp08": "VP8", "vp09": "VP9",
+	"av01": "AV1", "vp08": "VP8", "vp09": "VP9",
 	"mp4v": "MPEG-4 Visual, MPEG-2 or Motion JPEG", "jpeg": "Motion JPEG",
 }
 
@@ -28,7 +26,7 @@ func newSampleEntryError(sampleEntry string) error {
 	return CodecError{cmp.Or(videoCodecNames[sampleEntry], sampleEntry)}
 }
 
-// readMP4 reads the first H.264 track of a plain or fragmented MP4 file, and the first audio track that can be recorded.
+// readMP4 reads the video track of a plain or fragmented MP4 file, and the first audio track that can be recorded.
 func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	tracks, err := readMP4Tracks(file)
 	if len(tracks) == 0 {
@@ -40,7 +38,7 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	}
 	pictures := pictureAssembler{stream: s}
 	configIndex, lengthSize := 0, pictures.addDecoderConfig(video.codecConfigs[0])
-	s.normalizer.Orientation = h264.ConvertMatrix(video.matrix)
+	s.normalizer.Orientation = nal.ConvertMatrix(video.matrix)
 	nextAudio, stop := iter.Pull2(readMP4Audio(file, tracks, s))
 	defer stop()
 	audioTime, audioPacket, hasAudio := nextAudio()
@@ -66,25 +64,23 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	return err
 }
 
-// addDecoderConfig takes the parameter sets of config, and returns the size of the length before each NAL unit.
-func (a *pictureAssembler) addDecoderConfig(config *mp4.AVCDecoderConfiguration) (lengthSize int) {
-	for _, set := range append(config.SequenceParameterSets, config.PictureParameterSets...) {
-		a.addParameterSets(set.NALUnit)
-	}
-	return int(config.LengthSizeMinusOne) + 1
-}
-
-func selectMP4Video(tracks []*mp4Track) (*mp4Track, error) {
-	err := errNoVideo
+// selectMP4Video returns the first H.264 track, or else the first H.265 track.
+func selectMP4Video(tracks []*mp4Track) (selected *mp4Track, err error) {
+	err = errNoVideo
 	for _, track := range tracks {
-		switch {
+		switch _, isRecordable := videoSampleEntries[track.sampleEntry]; {
 		case len(track.codecConfigs) > 0 && track.timescale != 0:
-			return track, nil
-		case track.handler == "vide" && track.sampleEntry != "avc1" && track.sampleEntry != "":
+			if selected == nil || track.codecConfigs[0].codec < selected.codecConfigs[0].codec {
+				selected = track
+			}
+		case track.handler == "vide" && !isRecordable && track.sampleEntry != "":
 			err = newSampleEntryError(track.sampleEntry)
 		case track.handler == "vide":
 			err = cmp.Or(track.err, err)
 		}
+	}
+	if selected != nil {
+		return selected, nil
 	}
 	return nil, err
 }

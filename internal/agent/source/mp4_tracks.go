@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"io"
 	"time"
@@ -29,7 +30,7 @@ type mp4Track struct {
 	// err is the error of the first malformed box.
 	err error
 
-	codecConfigs             []*mp4.AVCDecoderConfiguration
+	codecConfigs             []decoderConfig
 	aacConfig                []byte
 	channelCount, sampleRate int
 
@@ -41,7 +42,6 @@ type mp4Track struct {
 }
 
 func init() {
-	// avc3 differs from avc1 only in that its parameter sets may be in the samples.
 	mp4.AddAnyTypeBoxDef(&mp4.VisualSampleEntry{}, mp4.StrToBoxType("avc3"))
 	mp4.AddAnyTypeBoxDef(&mp4.AudioSampleEntry{}, mp4.StrToBoxType("ulaw"))
 	mp4.AddAnyTypeBoxDef(&mp4.AudioSampleEntry{}, mp4.StrToBoxType("alaw"))
@@ -67,12 +67,14 @@ func readMP4Tracks(file io.ReadSeeker) ([]*mp4Track, error) {
 			_, track.err = handle.Expand()
 		case "moov", "mdia", "minf", "stbl", "stsd":
 			return handle.Expand()
-		case "edts", "avc1", "avc3", "mp4a", "wave":
+		case "edts", "avc1", "avc3", "hvc1", "hev1", "mp4a", "wave":
 			// A fault in one of these matters only if it leaves the codec's configuration unread.
 			_, _ = handle.Expand()
+		case "avcC", "hvcC":
+			return nil, track.readDecoderConfig(handle)
 		case "esds":
 			track.aacConfig = readAACConfig(handle)
-		case "mvhd", "tkhd", "elst", "mdhd", "hdlr", "avcC", "Opus", "ulaw", "alaw", "stts", "ctts", "stsc", "stsz", "stco", "co64":
+		case "mvhd", "tkhd", "elst", "mdhd", "hdlr", "Opus", "ulaw", "alaw", "stts", "ctts", "stsc", "stsz", "stco", "co64":
 			box, _, err := handle.ReadPayload()
 			track.addBox(box)
 			return nil, err
@@ -80,6 +82,22 @@ func readMP4Tracks(file io.ReadSeeker) ([]*mp4Track, error) {
 		return nil, nil
 	})
 	return tracks, err
+}
+
+func (t *mp4Track) readDecoderConfig(handle *mp4.ReadHandle) error {
+	codec, isRecordable := videoSampleEntries[t.sampleEntry]
+	if !isRecordable || handle.BoxInfo.Size > maxUnparsedBytes {
+		return nil
+	}
+	var data bytes.Buffer
+	if _, err := handle.ReadData(&data); err != nil {
+		return err
+	}
+	config, err := parseDecoderConfig(codec, data.Bytes())
+	if err == nil {
+		t.codecConfigs = append(t.codecConfigs, config)
+	}
+	return err
 }
 
 // readAACConfig returns the AudioSpecificConfig of an esds box, or nil.
@@ -108,8 +126,6 @@ func (t *mp4Track) addBox(box mp4.IBox) {
 		t.timescale = box.Timescale
 	case *mp4.Hdlr:
 		t.handler = cmp.Or(t.handler, string(box.HandlerType[:]))
-	case *mp4.AVCDecoderConfiguration:
-		t.codecConfigs = append(t.codecConfigs, box)
 	case *mp4.Stts:
 		t.durations = box.Entries
 	case *mp4.Ctts:

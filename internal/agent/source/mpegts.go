@@ -17,9 +17,9 @@ import (
 // maxDatagramSize is also the size of one read from a file or a pipe.
 const maxDatagramSize = 1 << 16
 
-var errNotMPEGTS = errors.New("it is neither MPEG-TS nor an MP4 file; convert it with: ffmpeg -i INPUT -c copy -f mpegts")
+var errNotMPEGTS = errors.New("it is neither MPEG-TS nor an MP4 file, nor an Annex B stream; convert it with: ffmpeg -i INPUT -c copy -f mpegts")
 
-// tsDemuxer extracts the first H.264 track of a transport stream, and the audio of the same program.
+// tsDemuxer extracts the first H.264 or H.265 track of a transport stream, and the audio of the same program.
 type tsDemuxer struct {
 	stream *stream
 	// unparsed is the input after the last whole packet.
@@ -60,7 +60,7 @@ func (d *tsDemuxer) markVideoLoss() {
 	d.audio.packets.hasOtherLoss = true
 }
 
-// readMPEGTS reads a transport stream until input ends.
+// readMPEGTS reads a transport stream, or else an Annex B stream, until input ends.
 func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	reader := bufio.NewReader(input)
 	header, err := reader.Peek(boxHeaderSize)
@@ -69,6 +69,9 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	}
 	if header[0] != tsSyncByte && isMP4Header(header) {
 		return errors.New("it is MP4, which can be read only from a file; pass the file's path, or send MPEG-TS")
+	}
+	if isAnnexB(reader) {
+		return readAnnexB(ctx, reader, s)
 	}
 	demuxer := newTSDemuxer(s)
 	for buffer := make([]byte, maxDatagramSize); ; {
@@ -183,6 +186,11 @@ func (d *tsDemuxer) selectProgram(program tsProgram) {
 	if d.program.videoPID != 0 && d.program.videoPID != program.videoPID {
 		d.video.packets.markLoss()
 	}
+	if d.program.videoPID != 0 && d.program.videoCodec != program.videoCodec {
+		d.video.packets.flushPES(false)
+		d.video.flushPictures(false)
+	}
+	d.video.pictures.setCodec(program.videoCodec)
 	d.audio.packets.flushPES(false)
 	d.program, d.audio.streamType = program, program.audioType
 	d.audio.channelCount = program.opusChannelCount

@@ -11,7 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const (
@@ -41,7 +41,7 @@ type tsAudio struct {
 func (a *tsAudio) markLoss() { a.unparsed, a.stream.audio.followsLoss = nil, true }
 
 // observePicture marks the audio around a loss that only the video shows.
-func (a *tsAudio) observePicture(picture h264.Picture) {
+func (a *tsAudio) observePicture(picture video.Picture) {
 	output := &a.stream.audio
 	output.awaitedPictureCount = max(output.awaitedPictureCount-1, 0)
 	if a.isUnnumbered && picture.FollowsLoss {

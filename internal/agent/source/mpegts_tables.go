@@ -28,12 +28,15 @@ const (
 	lengthMask        = 0x0fff
 )
 
+var videoStreamTypes = map[astits.StreamType]media.VideoCodec{astits.StreamTypeH264Video: media.CodecH264, astits.StreamTypeH265Video: media.CodecH265}
+
 // g711StreamTypes has the private stream types under which surveillance cameras send G.711.
 var g711StreamTypes = map[astits.StreamType]media.AudioCodec{0x90: media.CodecALaw, 0x91: media.CodecMuLaw}
 
 // tsProgram is the tracks that are read from a program. The PID of an absent track is zero.
 type tsProgram struct {
 	videoPID, audioPID uint16
+	videoCodec         media.VideoCodec
 	audioType          astits.StreamType
 	opusChannelCount   int
 	unsupportedAudio   string
@@ -58,7 +61,7 @@ func (t *programTables) isTablePID(pid uint16) bool {
 	return isKnown || pid == associationPID
 }
 
-// addPacket returns the selected program if packet completes its map, and an error once no program has H.264.
+// addPacket returns the selected program if packet completes its map, and an error once no program has video that can be recorded.
 func (t *programTables) addPacket(packet *tsPacket) (program tsProgram, err error) {
 	if t.sections == nil {
 		t.sections = map[uint16][]byte{}
@@ -132,7 +135,7 @@ func cutDescriptors(data []byte, lengthOffset int) (descriptors, rest []byte) {
 	return data[start:end], data[end:]
 }
 
-// parseProgramMap chooses the first H.264 track and the first audio track that can be recorded.
+// parseProgramMap chooses the first H.264 track, or else the first H.265 track, and the first audio track that can be recorded.
 //
 //	| PCR PID (2) | length (2) | descriptors |, then for each track | type (1) | PID (2) | length (2) | descriptors |
 func parseProgramMap(data []byte) (program tsProgram, err error) {
@@ -144,11 +147,11 @@ func parseProgramMap(data []byte) (program tsProgram, err error) {
 		descriptors, data = cutDescriptors(data, 3)
 		isOpus := streamType == astits.StreamTypePrivateData && bytes.Contains(descriptors, []byte(opusRegistration))
 		isAAC := streamType == astits.StreamTypeAACAudio || streamType == astits.StreamTypeAACLATMAudio
-		switch {
-		case streamType == astits.StreamTypeH264Video:
-			program.videoPID = cmp.Or(program.videoPID, pid)
-		case streamType == astits.StreamTypeH265Video:
-			err = CodecError{nameH265}
+		switch codec, isRecordable := videoStreamTypes[streamType]; {
+		case isRecordable:
+			if program.videoPID == 0 || codec < program.videoCodec {
+				program.videoPID, program.videoCodec = pid, codec
+			}
 		case streamType.IsVideo():
 			err = CodecError{streamType.String()}
 		case program.audioPID == 0 && (isAAC || isOpus || g711StreamTypes[streamType] != 0):

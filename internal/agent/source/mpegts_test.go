@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // muxVideo returns a transport stream with the given PES packets.
@@ -51,7 +51,7 @@ func TestPicturesNeedNotCoincideWithPESPackets(t *testing.T) {
 	var divided, joined, unaligned []pesPacket
 	var remainder []byte
 	for index, frame := range original {
-		data, err := h264.AppendAnnexB(nil, frame.Payload)
+		data, err := nal.AppendAnnexB(nil, frame.Payload)
 		require.NoError(t, err)
 		timestamp := time.Duration(index) * testInterval
 		for part := range slices.Chunk(data, 200) {

@@ -3,28 +3,21 @@ package source
 import (
 	"bytes"
 
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
-
-// maxSliceHeaderPrefix covers the fields of a slice header that identify its picture.
-const maxSliceHeaderPrefix = 64
-
-var startCode = []byte{0, 0, 1}
 
 // tsVideo divides the video track's byte stream into NAL units. A PES packet may start and end anywhere in it.
 type tsVideo struct {
-	packets  pesAssembler
-	pictures pictureAssembler
+	packets pesAssembler
+	byteStreamSplitter
 	// isUnnumbered is set if the transport can lose datagrams without noticing.
 	isUnnumbered bool
-	frameRate    h264.FrameRateTracker
+	frameRate    video.FrameRateTracker
 
-	// unit is the NAL unit whose end has not been seen, if hasStartCode is set.
-	unit         []byte
-	hasStartCode bool
-	// packetTimes are those of the latest PES packet that had any, and unitTimes what they were at the start of unit.
-	packetTimes, unitTimes pictureTimes
-	hasTimes               bool
+	// packetTimes are those of the latest PES packet that had any.
+	packetTimes pictureTimes
+	hasTimes    bool
 	// consumedBytes counts the data that addPartialPES has taken from the current PES packet.
 	consumedBytes int
 	// isTruncated is set if the end of the latest PES packet may be missing.
@@ -41,22 +34,8 @@ func (v *tsVideo) addPartialPES(packet pesPacket) {
 	if v.consumedBytes == 0 {
 		v.startPES(packet)
 	}
-	scanned := max(0, len(v.unit)-len(startCode)+1)
-	v.unit, v.consumedBytes = append(v.unit, packet.data[v.consumedBytes:]...), len(packet.data)
-	for {
-		index := bytes.Index(v.unit[scanned:], startCode)
-		if index < 0 {
-			break
-		}
-		rest := v.unit[scanned+index+len(startCode):]
-		v.unit = v.unit[:scanned+index]
-		v.endUnit()
-		v.unit, v.hasStartCode, v.unitTimes, scanned = rest, true, v.packetTimes, 0
-	}
-	if v.hasStartCode {
-		v.pictures.startSlice(v.unit, len(v.unit) >= maxSliceHeaderPrefix, v.unitTimes)
-	}
-	if len(v.unit) > maxUnparsedBytes {
+	data := packet.data[v.consumedBytes:]
+	if v.consumedBytes = len(packet.data); !v.addBytes(data, v.packetTimes) {
 		v.isTruncated = true
 		v.markLoss()
 	}
@@ -78,17 +57,9 @@ func (v *tsVideo) addPES(packet pesPacket) {
 	v.consumedBytes, v.isTruncated = 0, !packet.isComplete
 }
 
-func (v *tsVideo) endUnit() {
-	// A NAL unit never ends in a zero byte, so those are padding or part of a long start code.
-	if unit := bytes.TrimRight(v.unit, "\x00"); v.hasStartCode && len(unit) > 0 {
-		v.pictures.addUnits(v.unitTimes, unit)
-	}
-	v.unit, v.hasStartCode = nil, false
-}
-
 // detectHiddenLoss finds a loss of a multiple of 16 packets, which leaves the continuity counter right.
-func (v *tsVideo) detectHiddenLoss(header h264.SliceHeader, boundary h264.Boundary, times pictureTimes) bool {
-	return v.isUnnumbered && v.frameRate.AddPicture(header, times.decodeTime, times.presentationTime) || boundary == h264.NewPictureAfterLoss
+func (v *tsVideo) detectHiddenLoss(header nal.Counters, boundary nal.Boundary, times pictureTimes) bool {
+	return v.isUnnumbered && v.frameRate.AddPicture(header, times.decodeTime, times.presentationTime) || boundary == nal.NewPictureAfterLoss
 }
 
 func (v *tsVideo) markLoss() {

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const (
@@ -26,6 +27,7 @@ type pictureTimes struct {
 
 type heldPicture struct {
 	units                     [][]byte
+	counters                  nal.Counters
 	isTruncated, precedesLoss bool
 }
 
@@ -37,13 +39,16 @@ type heldPicture struct {
 type pictureAssembler struct {
 	stream *stream
 	// deriveDecodeTime is set for a container that has only presentation times.
-	deriveDecodeTime func(picture h264.Picture, presentationTime time.Duration) time.Duration
+	deriveDecodeTime func(picture video.Picture, presentationTime time.Duration) time.Duration
 	// detectHiddenLoss is set for a container that may not notice a loss. It reports whether there was one before a new picture.
-	detectHiddenLoss func(h264.SliceHeader, h264.Boundary, pictureTimes) bool
+	detectHiddenLoss func(nal.Counters, nal.Boundary, pictureTimes) bool
+	// datePicture is set for an input that has no timestamps. It writes each picture in place of the assembler.
+	datePicture func(video.Picture, nal.Counters, pictureTimes)
 	// onPicture, if set, is called before each picture is written.
-	onPicture func(h264.Picture)
+	onPicture func(video.Picture)
 
-	splitter h264.Splitter
+	// splitter is nil before the first unit of a codec.
+	splitter nal.Splitter
 	// held has the unwritten pictures with times, and leading the units that wait for the next slice.
 	held      []heldPicture
 	leading   [][]byte
@@ -61,13 +66,34 @@ type pictureAssembler struct {
 	sliceCount int
 }
 
+// setCodec takes the codec of the following units. It is H.264 at first. A parameter set of the other codec also changes it.
+func (a *pictureAssembler) setCodec(codec media.VideoCodec) {
+	if codec != a.stream.normalizer.Codec() {
+		a.leading, a.isSliceStarted = nil, false
+		a.flushPictures()
+		a.stream.normalizer.SetCodec(codec)
+		a.splitter, a.sliceCount = nil, 0
+	}
+}
+
+func (a *pictureAssembler) getRole(unit []byte) nal.Role {
+	return video.GetSyntax(a.stream.normalizer.Codec()).GetRole(unit)
+}
+
+func (a *pictureAssembler) getSplitter() nal.Splitter {
+	if a.splitter == nil {
+		a.splitter = video.GetSyntax(a.stream.normalizer.Codec()).NewSplitter()
+	}
+	return a.splitter
+}
+
 // addParameterSets takes parameter sets that the container carries outside the pictures.
 func (a *pictureAssembler) addParameterSets(units ...[]byte) {
 	a.flushPictures()
 	a.stream.normalizer.AddParameterSets(units...)
 	for _, unit := range units {
-		if len(unit) > 0 {
-			a.splitter.AddUnit(unit)
+		if len(unit) > 0 && a.getRole(unit) == nal.RoleParameterSet {
+			a.getSplitter().AddUnit(unit)
 		}
 	}
 }
@@ -75,17 +101,17 @@ func (a *pictureAssembler) addParameterSets(units ...[]byte) {
 // startSlice takes a prefix of the next NAL unit, so that the previous picture need not wait for the rest.
 // hasHeader is set if more of the unit would not help to parse its header.
 func (a *pictureAssembler) startSlice(prefix []byte, hasHeader bool, times pictureTimes) {
-	if a.isSliceStarted || len(prefix) == 0 || !h264.IsSlice(prefix) {
+	if a.isSliceStarted || len(prefix) == 0 || a.getRole(prefix) != nal.RoleSlice {
 		return
 	}
-	header, boundary := a.splitter.ClassifySlice(prefix)
+	header, boundary := a.getSplitter().ClassifySlice(prefix)
 	if !header.IsKnown && !hasHeader {
 		return
 	}
 	followsMark := a.isMarked
-	a.marksSlices = a.marksSlices || followsMark && boundary == h264.SamePicture
+	a.marksSlices = a.marksSlices || followsMark && boundary == nal.SamePicture
 	a.isSliceStarted, a.isMarked = true, false
-	if boundary == h264.SamePicture && len(a.held) > 0 {
+	if boundary == nal.SamePicture && len(a.held) > 0 {
 		return
 	}
 	if a.detectHiddenLoss != nil && a.detectHiddenLoss(header, boundary, times) {
@@ -97,10 +123,10 @@ func (a *pictureAssembler) startSlice(prefix []byte, hasHeader bool, times pictu
 		}
 		a.writeHeldPictures()
 		a.writtenCount = 0
-	} else if followsMark || len(a.held) == maxHeldPictures {
+	} else if followsMark || a.datePicture != nil || len(a.held) == maxHeldPictures {
 		a.writeHeldPictures()
 	}
-	if a.held = append(a.held, heldPicture{}); len(a.held) == 1 {
+	if a.held = append(a.held, heldPicture{counters: header}); len(a.held) == 1 {
 		a.times = times
 	}
 }
@@ -108,10 +134,13 @@ func (a *pictureAssembler) startSlice(prefix []byte, hasHeader bool, times pictu
 // addUnits takes whole NAL units, and keeps their memory.
 func (a *pictureAssembler) addUnits(times pictureTimes, units ...[]byte) {
 	for _, unit := range units {
+		if codec, isDetected := video.DetectCodec(unit); isDetected {
+			a.setCodec(codec)
+		}
 		a.startSlice(unit, true, times)
-		a.splitter.AddUnit(unit)
+		a.getSplitter().AddUnit(unit)
 		a.leading, a.isSliceStarted = append(a.leading, unit), false
-		if h264.IsSlice(unit) || len(a.leading) == 1 && !h264.PrecedesSlices(unit) {
+		if role := a.getRole(unit); role == nal.RoleSlice || len(a.leading) == 1 && !role.PrecedesSlices() {
 			a.moveLeadingUnits()
 		}
 		if a.heldBytes += len(unit) + unitOverhead; a.heldBytes > maxUnparsedBytes {
@@ -123,7 +152,7 @@ func (a *pictureAssembler) addUnits(times pictureTimes, units ...[]byte) {
 
 // addLengthPrefixed takes a sample of MP4 or a message of RTMP.
 func (a *pictureAssembler) addLengthPrefixed(data []byte, lengthSize int, decodeTime, presentationTime time.Duration) {
-	units, err := h264.SplitLengthPrefixed(data, lengthSize)
+	units, err := nal.SplitLengthPrefixed(data, lengthSize)
 	if err != nil {
 		a.reportLoss(err, a.marksSlices)
 	}
@@ -162,9 +191,9 @@ func (a *pictureAssembler) reportLoss(err error, mayBeTruncated bool) {
 	a.markLoss(mayBeTruncated)
 }
 
-func (p heldPicture) countSlices() (count int) {
+func (a *pictureAssembler) countSlices(p heldPicture) (count int) {
 	for _, unit := range p.units {
-		if h264.IsSlice(unit) {
+		if a.getRole(unit) == nal.RoleSlice {
 			count++
 		}
 	}
@@ -174,7 +203,7 @@ func (p heldPicture) countSlices() (count int) {
 // endInput writes the last pictures of a connection that marks their ends. If it marks each slice or field, the last
 // picture is whole if it has as many as every picture before it.
 func (a *pictureAssembler) endInput() {
-	hasEverySlice := len(a.held) > 0 && a.held[len(a.held)-1].countSlices() == a.sliceCount
+	hasEverySlice := len(a.held) > 0 && a.countSlices(a.held[len(a.held)-1]) == a.sliceCount
 	a.markLoss(!a.isMarked || a.marksSlices && !hasEverySlice)
 	a.flushPictures()
 }
@@ -196,7 +225,7 @@ func (a *pictureAssembler) writeHeldPictures() {
 			if a.deriveDecodeTime != nil {
 				times.decodeTime = a.deriveDecodeTime(picture, times.presentationTime)
 			}
-			if count := held.countSlices(); a.sliceCount == 0 {
+			if count := a.countSlices(held); a.sliceCount == 0 {
 				a.sliceCount = count
 			} else if a.sliceCount != count && !held.isTruncated {
 				a.sliceCount = -1
@@ -204,7 +233,11 @@ func (a *pictureAssembler) writeHeldPictures() {
 			if a.onPicture != nil {
 				a.onPicture(picture)
 			}
-			a.stream.writePicture(picture, times)
+			if a.datePicture != nil {
+				a.datePicture(picture, held.counters, times)
+			} else {
+				a.stream.writePicture(picture, times)
+			}
 		}
 		if held.precedesLoss {
 			a.stream.normalizer.MarkLoss()

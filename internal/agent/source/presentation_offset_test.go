@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 // encodeReorderedPictures returns 100 pictures with B-frames, whose input timestamps jump at jumpIndex.
@@ -54,7 +54,7 @@ func TestJumpOfRTPTimestampsIsRemovedFromPresentationOffsets(t *testing.T) {
 		pictures := encodeReorderedPictures(t, jumpIndex, time.Hour)
 		for _, picture := range pictures {
 			presentationTime := picture.decodeTime + picture.PresentationOffset
-			picture.decodeTime = clock.deriveDecodeTime(h264.Picture{Payload: picture.Payload}, presentationTime)
+			picture.decodeTime = clock.deriveDecodeTime(video.Picture{Payload: picture.Payload}, presentationTime)
 			picture.PresentationOffset = presentationTime - picture.decodeTime
 		}
 		frames := emitLivePictures(t, pictures)
@@ -102,7 +102,7 @@ func checkRTPTimestampStepIsRemoved(t *testing.T, originals []*timedFrame, step 
 			picture := *original
 			timestamp := picture.decodeTime + picture.PresentationOffset - originals[0].decodeTime - originals[0].PresentationOffset
 			timestamp += timestamp / (50 * testInterval) * step
-			picture.decodeTime = clock.deriveDecodeTime(h264.Picture{Payload: picture.Payload}, timestamp)
+			picture.decodeTime = clock.deriveDecodeTime(video.Picture{Payload: picture.Payload}, timestamp)
 			picture.arrived, picture.PresentationOffset = media.Instant(time.Duration(index)*testInterval), timestamp-picture.decodeTime
 			pictures = append(pictures, &picture)
 		}

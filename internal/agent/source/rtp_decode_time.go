@@ -7,7 +7,10 @@ import (
 
 	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const (
@@ -19,7 +22,12 @@ const (
 
 // decodeClock computes decoding timestamps, which RTP does not carry.
 type decodeClock struct {
-	extractor *codec.DTSExtractor
+	extractor interface {
+		Extract(units [][]byte, presentationTicks int64) (int64, error)
+	}
+	// codec and format are those of the latest keyframe. Only H.265 has a format.
+	codec  media.VideoCodec
+	format nal.Format
 	// presentationTicks has the latest timestamps in decoding order.
 	presentationTicks []int64
 	decodeTicks       int64
@@ -28,17 +36,14 @@ type decodeClock struct {
 // deriveDecodeTime uses the picture order count. Where the extractor cannot follow a stream, it estimates the
 // decoding times until the next IDR picture. Pictures always keep their presentation times.
 // The clock restarts at a picture that follows a loss, since the extractor would spread the step over later pictures.
-func (c *decodeClock) deriveDecodeTime(picture h264.Picture, presentationTime time.Duration) time.Duration {
-	units, _ := h264.SplitLengthPrefixed(picture.Payload, h264.LengthSize) // the normalizer wrote the lengths
+func (c *decodeClock) deriveDecodeTime(picture video.Picture, presentationTime time.Duration) time.Duration {
+	units, _ := nal.SplitLengthPrefixed(picture.Payload, nal.LengthSize) // the normalizer wrote the lengths
 	presentationTicks := int64(math.Round(presentationTime.Seconds() * videoClockRate))
 	c.presentationTicks = append(c.presentationTicks[max(0, len(c.presentationTicks)+1-presentationHistoryLength):], presentationTicks)
-	if c.extractor == nil || picture.FollowsLoss {
-		c.extractor = &codec.DTSExtractor{}
-		c.extractor.Initialize()
-	}
+	c.updateExtractor(picture)
 	ticks, err := c.extractor.Extract(units, presentationTicks)
 	if err != nil {
-		if c.hasFirstBackwardStep() && !slices.ContainsFunc(units, h264.IsBSlice) {
+		if c.hasFirstBackwardStep() && !c.mayBeReordered(units) {
 			c.presentationTicks = []int64{presentationTicks} // The source's clock was set back, and the timeline removes the step.
 		}
 		if c.extractor, ticks = nil, presentationTicks; !picture.FollowsLoss {
@@ -50,6 +55,30 @@ func (c *decodeClock) deriveDecodeTime(picture h264.Picture, presentationTime ti
 	}
 	c.decodeTicks = ticks
 	return convertTicks(ticks, videoClockRate)
+}
+
+func (c *decodeClock) updateExtractor(picture video.Picture) {
+	var format nal.Format
+	if picture.Codec == media.CodecH265 {
+		if format = c.format; picture.IsKeyframe {
+			sets := video.ReadParameterSets(picture.Codec, picture.Payload)
+			format = sets.ParseFormat()
+		}
+	}
+	if c.extractor != nil && !picture.FollowsLoss && picture.Codec == c.codec && format == c.format {
+		return
+	}
+	if c.codec, c.format = picture.Codec, format; c.codec == media.CodecH265 {
+		c.extractor = &reorderExtractor{format: format}
+	} else {
+		extractor := &codec.DTSExtractor{}
+		extractor.Initialize()
+		c.extractor = extractor
+	}
+}
+
+func (c *decodeClock) mayBeReordered(units [][]byte) bool {
+	return c.format.ReorderCount > 0 || c.codec == media.CodecH264 && slices.ContainsFunc(units, h264.IsBSlice)
 }
 
 // hasFirstBackwardStep reports whether the latest of presentationTicks is the only one below its predecessor.

@@ -6,7 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/video"
 )
 
 func TestDecodeTimesOfDeeplyReorderedPicturesAreEven(t *testing.T) {
@@ -16,9 +17,9 @@ func TestDecodeTimesOfDeeplyReorderedPicturesAreEven(t *testing.T) {
 	s := newTestStream(&frames)
 	require.NoError(t, readMPEGTS(t.Context(), bytes.NewReader(clip), s))
 	require.Len(t, frames, 200)
-	deriveDecodeTime := newRTPVideo(s).pictures.deriveDecodeTime
+	deriveDecodeTime := newRTPVideo(s, media.CodecH264).pictures.deriveDecodeTime
 	for index, frame := range frames {
-		frame.decodeTime = deriveDecodeTime(h264.Picture{Payload: frame.Payload}, frame.decodeTime+frame.PresentationOffset)
+		frame.decodeTime = deriveDecodeTime(video.Picture{Payload: frame.Payload}, frame.decodeTime+frame.PresentationOffset)
 		if index > groupLength {
 			require.Positive(t, frame.decodeTime-frames[index-1].decodeTime, "frame %d", index)
 			require.LessOrEqual(t, frame.decodeTime-frames[index-1].decodeTime, 3*testInterval, "frame %d", index)

@@ -7,7 +7,7 @@ import (
 	"github.com/pion/rtp"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 // RTPPacket is a packet of H.264 or Opus from a server that has restored their order and knows the sender's clock.
@@ -36,8 +36,8 @@ type RTPInputConfig struct {
 // NewRTPInput returns the input of a WebRTC connection.
 func NewRTPInput(config RTPInputConfig) *Input {
 	return &Input{name: config.Name, read: func(ctx context.Context, s *stream) error {
-		reader := rtpReader{stream: s, video: newRTPVideo(s)}
-		reader.video.pictures.onPicture = func(picture h264.Picture) { config.OnPicture(picture.IsKeyframe, picture.IsDamaged) }
+		reader := rtpReader{stream: s, video: newRTPVideo(s, media.CodecH264)}
+		reader.video.pictures.onPicture = func(picture video.Picture) { config.OnPicture(picture.IsKeyframe, picture.IsDamaged) }
 		defer reader.video.endInput()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

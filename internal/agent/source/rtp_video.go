@@ -1,17 +1,11 @@
 package source
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp"
 
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/nal"
 )
-
-var errMissingFragment = errors.New("an RTP fragment of a NAL unit is missing")
 
 // rtpSequence follows the sequence numbers of one track.
 type rtpSequence struct {
@@ -39,7 +33,7 @@ func unwrapTimestamp(previous int64, packet *rtp.Packet) int64 {
 	return previous + int64(int32(packet.Timestamp-uint32(previous)))
 }
 
-// rtpVideo extracts NAL units from RTP packets (RFC 6184) and derives decoding timestamps. gortsplib's decoder
+// rtpVideo extracts NAL units from RTP packets and derives decoding timestamps. gortsplib's decoder
 // refuses more than 50 NAL units, and does not report every fragment that it discards.
 type rtpVideo struct {
 	stream   *stream
@@ -52,9 +46,10 @@ type rtpVideo struct {
 	times             pictureTimes
 }
 
-func newRTPVideo(s *stream) *rtpVideo {
+func newRTPVideo(s *stream, codec media.VideoCodec) *rtpVideo {
 	v := &rtpVideo{stream: s}
 	v.pictures = pictureAssembler{stream: s, deriveDecodeTime: new(decodeClock).deriveDecodeTime}
+	v.pictures.setCodec(codec)
 	return v
 }
 
@@ -75,46 +70,10 @@ func (v *rtpVideo) addPacket(packet *rtp.Packet) {
 	}
 }
 
-// extractUnits returns the NAL units that payload completes.
-func (v *rtpVideo) extractUnits(payload []byte) ([][]byte, error) {
-	const typeMask, startFlag, endFlag = 0x1f, 0x80, 0x40
-	if len(payload) == 0 {
-		return nil, nil
-	}
-	packetType := codec.NALUType(payload[0] & typeMask)
-	isFragment := packetType == codec.NALUTypeFUA && len(payload) >= 2
-	if !isFragment || payload[1]&startFlag != 0 {
-		v.abandonFragment()
-	}
-	switch {
-	case packetType == codec.NALUTypeSTAPA:
-		return h264.SplitLengthPrefixed(slices.Clone(payload[1:]), 2)
-	case packetType < codec.NALUTypeSTAPA:
-		return splitUnit(payload), nil
-	case packetType > codec.NALUTypeFUB: // Receivers ignore the undefined types.
-		return nil, nil
-	case !isFragment:
-		return nil, fmt.Errorf("RTP packet type %v is not supported; set the camera to packetization mode 1", packetType)
-	case payload[1]&startFlag != 0:
-		v.fragment = []byte{payload[0]&^typeMask | payload[1]&typeMask}
-	case v.fragment == nil:
-		return nil, errMissingFragment
-	}
-	if v.fragment = append(v.fragment, payload[2:]...); payload[1]&endFlag == 0 {
-		return nil, nil
-	}
-	units := splitUnit(v.fragment)
-	v.fragment = nil
-	return units, nil
-}
-
-// splitUnit returns a copy of unit, or of its parts: some cameras send several NAL units with start codes as one.
-func splitUnit(unit []byte) [][]byte { return h264.SplitAnnexB(slices.Concat(startCode, unit)) }
-
 // abandonFragment keeps the start of a slice whose end is missing.
 func (v *rtpVideo) abandonFragment() {
 	if v.fragment != nil {
-		if h264.IsSlice(v.fragment) {
+		if v.pictures.getRole(v.fragment) == nal.RoleSlice {
 			v.pictures.addUnits(v.times, v.fragment)
 		}
 		v.pictures.markLoss(true)

@@ -137,9 +137,9 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL, readsAu
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if _, isH264 := videoFormat.(*format.H264); isH264 {
-		assembler := newRTPVideo(r.stream)
-		assembler.pictures.addParameterSets(parseParameterSets(response.Body, slices.Index(session.Medias, track), videoFormat)...)
+	if codec, isElementary := getFormatCodec(videoFormat); isElementary {
+		assembler := newRTPVideo(r.stream, codec)
+		assembler.pictures.addParameterSets(parseParameterSets(response.Body, slices.Index(session.Medias, track), videoFormat, codec)...)
 		defer assembler.endInput()
 		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, sentAt time.Time) {
 			if assembler.addPacket(packet); !sentAt.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/conn"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph265"
 	"github.com/bluenviron/gortsplib/v5/pkg/headers"
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -24,7 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 const (
@@ -192,17 +194,22 @@ func readClipFrames(t *testing.T, path string) (frames []Frame) {
 // packetizeVideo returns the RTP packets of each frame, with each NAL unit in packets of its own.
 func packetizeVideo(t *testing.T, frames []Frame, marksSlices bool) (pictures [][]*rtp.Packet) {
 	encoder := rtph264.Encoder{PayloadType: 96, PacketizationMode: 1, PayloadMaxSize: 100}
-	require.NoError(t, encoder.Init())
+	h265Encoder := rtph265.Encoder{PayloadType: 96, PayloadMaxSize: 100}
+	require.NoError(t, errors.Join(encoder.Init(), h265Encoder.Init()))
+	encoders := [...]func([][]byte) ([]*rtp.Packet, error){media.CodecH264: encoder.Encode, media.CodecH265: h265Encoder.Encode}
+	var sequenceNumber uint16
 	for index, frame := range frames {
-		units, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		units, err := nal.SplitLengthPrefixed(frame.Payload, nal.LengthSize)
 		require.NoError(t, err)
 		var packets []*rtp.Packet
 		for _, unit := range units {
-			encoded, err := encoder.Encode([][]byte{unit})
+			encoded, err := encoders[frame.Codec]([][]byte{unit})
 			require.NoError(t, err)
 			packets = append(packets, encoded...)
 		}
 		for packetIndex, packet := range packets {
+			packet.SSRC, packet.SequenceNumber = 1, sequenceNumber
+			sequenceNumber++
 			packet.Timestamp = uint32(index * videoClockRate / 25)
 			packet.Marker = packet.Marker && (marksSlices || packetIndex == len(packets)-1)
 		}

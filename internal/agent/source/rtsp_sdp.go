@@ -12,10 +12,11 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/sdpunmarshaler"
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const sdpHeader = "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n"
@@ -28,7 +29,9 @@ var (
 	rtpMapPattern      = regexp.MustCompile(`a=rtpmap:(\d+) [^/\s]+/([1-9]\d{2,5})(?:/(\d))?\s`)
 	aacMapPattern      = regexp.MustCompile(`(?i)a=rtpmap:(\d+) mpeg4-generic/(\d{1,6})(?:/([1-6]))?`)
 
-	parameterSetsPattern = regexp.MustCompile(`(?i)a=fmtp:(\d+) .*sprop-parameter-sets=([^;\s]+)`)
+	formatParametersPattern = regexp.MustCompile(`a=fmtp:(\d+) (.*)`)
+	parameterSetsPattern    = regexp.MustCompile(`(?i)sprop-(?:parameter-sets|vps|sps|pps)=([^;\s]+)`)
+	h265SetNamePattern      = regexp.MustCompile(`(?i)sprop-[vsp]ps=`)
 )
 
 // sanitizeSDP returns the lines of a session description that playback needs, without the tracks that gortsplib cannot
@@ -48,6 +51,8 @@ func sanitizeSDP(body []byte, onAudioError func(error)) []byte {
 	}
 	for _, track := range tracks {
 		track = opusMapPattern.ReplaceAllString(track, "$1 opus/48000/2") // RFC 7587 allows no other, even for mono.
+		// gortsplib ignores a parameter that it does not know, but refuses a list of sets, and some valid SPS.
+		track = h265SetNamePattern.ReplaceAllString(track, "x-$0")
 		if validateTrack(track) != nil {
 			track = replaceFormatParameters(track)
 		}
@@ -68,7 +73,7 @@ func validateTrack(track string) error {
 	return new(description.Session).Unmarshal2(parsed)
 }
 
-// replaceFormatParameters gives a track default parameters. H.264 needs none, since cameras repeat the parameter
+// replaceFormatParameters gives a track default parameters. Video needs none, since cameras repeat the parameter
 // sets in the stream. AAC is taken to be AAC-LC at the rate and with the channels of its rtpmap.
 func replaceFormatParameters(track string) string {
 	track = formatLinePattern.ReplaceAllString(track, "")
@@ -116,33 +121,55 @@ func matchFormatLine(pattern *regexp.Regexp, sdp []byte, trackIndex int, parsed 
 	return nil
 }
 
-// parseParameterSets returns every NAL unit of sprop-parameter-sets, of which gortsplib keeps only the first two. It
-// returns none if an SPS is malformed.
-func parseParameterSets(sdp []byte, trackIndex int, parsed format.Format) (units [][]byte) {
-	match := matchFormatLine(parameterSetsPattern, sdp, trackIndex, parsed)
-	if match == nil {
+// parseParameterSets returns every NAL unit of a track's sprop parameters, of which gortsplib keeps only the first of each
+// kind. It returns none if an SPS is malformed.
+func parseParameterSets(sdp []byte, trackIndex int, parsed format.Format, codec media.VideoCodec) (units [][]byte) {
+	line := matchFormatLine(formatParametersPattern, sdp, trackIndex, parsed)
+	if line == nil {
 		return nil
 	}
-	for text := range strings.SplitSeq(match[2], ",") {
-		if data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=")); err == nil {
-			units = append(units, splitUnit(data)...)
+	for _, match := range parameterSetsPattern.FindAllStringSubmatch(line[2], -1) {
+		for text := range strings.SplitSeq(match[1], ",") {
+			if data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=")); err == nil {
+				units = append(units, splitUnit(data)...)
+			}
 		}
 	}
+	syntax := video.GetSyntax(codec)
+	units = slices.DeleteFunc(units, func(unit []byte) bool { return syntax.GetRole(unit) != nal.RoleParameterSet })
 	if slices.ContainsFunc(units, func(unit []byte) bool {
-		return codec.NALUType(unit[0]&0x1f) == codec.NALUTypeSPS && new(codec.SPS).Unmarshal(unit) != nil
+		id, _ := syntax.IdentifyParameterSet(unit)
+		return id.Kind == nal.KindSPS && syntax.ParseFormat(unit) == nal.Format{}
 	}) {
 		return nil
 	}
-	return slices.DeleteFunc(units, h264.IsSlice)
+	return units
 }
 
-// selectRTSPVideo returns the first H.264 track, or else the first that carries MPEG-TS.
+// getFormatCodec reports whether a format carries NAL units, and returns their codec.
+func getFormatCodec(parsed format.Format) (codec media.VideoCodec, isElementary bool) {
+	if _, isH265 := parsed.(*format.H265); isH265 {
+		return media.CodecH265, true
+	}
+	_, isH264 := parsed.(*format.H264)
+	return media.CodecH264, isH264
+}
+
+// selectRTSPVideo returns the first H.264 track, or else the first H.265 track, or else the first that carries MPEG-TS.
 func selectRTSPVideo(session *description.Session, filter replyFilter) (*description.Media, format.Format, error) {
-	var videoFormat *format.H264
-	if track := session.FindFormat(&videoFormat); track != nil {
+	var h264Format *format.H264
+	if track := session.FindFormat(&h264Format); track != nil {
 		// Mode 1 includes the packets of mode 0, which gortsplib refuses over UDP. Video is never a back channel.
-		videoFormat.PacketizationMode, track.IsBackChannel = 1, false
-		return track, videoFormat, nil
+		h264Format.PacketizationMode, track.IsBackChannel = 1, false
+		return track, h264Format, nil
+	}
+	var h265Format *format.H265
+	if track := session.FindFormat(&h265Format); track != nil {
+		if h265Format.MaxDONDiff > 0 {
+			return nil, nil, fmt.Errorf("the H.265 track is interleaved (sprop-max-don-diff=%d); set the camera to non-interleaved packetization", h265Format.MaxDONDiff)
+		}
+		track.IsBackChannel = false
+		return track, h265Format, nil
 	}
 	err := errNoVideo
 	for _, track := range session.Medias {
@@ -150,8 +177,6 @@ func selectRTSPVideo(session *description.Session, filter replyFilter) (*descrip
 		switch name, _, _ := strings.Cut(strings.ToUpper(track.Formats[0].RTPMap()), "/"); {
 		case name == "MP2T":
 			return track, track.Formats[0], nil
-		case name == "H265":
-			err = CodecError{nameH265}
 		case track.Type == description.MediaTypeVideo:
 			err = CodecError{filter.filterText(name)}
 		}

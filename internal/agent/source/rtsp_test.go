@@ -167,6 +167,6 @@ func TestSelfSignedCertificateIsAcceptedOnlyByItsFingerprint(t *testing.T) {
 }
 
 func TestCameraWithAnotherCodecIsReported(t *testing.T) {
-	camera := mockCamera{sdp: strings.ReplaceAll(videoSDP, "H264", "H265")}
+	camera := mockCamera{sdp: strings.ReplaceAll(videoSDP, "H264", "VP9")}
 	assert.ErrorContains(t, receiveError(t, "rtsp://"+camera.startServer(t)+"/stream"), "set the encoder to H.264")
 }

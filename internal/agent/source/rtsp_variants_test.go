@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
 )
 
 const aacSDP = "m=audio 0 RTP/AVP 97\r\na=control:97\r\na=rtpmap:97 MPEG4-GENERIC/16000\r\n" +
@@ -81,16 +81,16 @@ func TestNonconformingRTSPCameraGivesEveryPicture(t *testing.T) {
 func TestEveryParameterSetOfTheSDPIsKept(t *testing.T) {
 	t.Parallel()
 	frames, _ := encodeSlicedFrames(t)
-	units, err := h264.SplitLengthPrefixed(frames[0].Payload, h264.LengthSize)
+	units, err := nal.SplitLengthPrefixed(frames[0].Payload, nal.LengthSize)
 	require.NoError(t, err)
 	sps, pps, unusedPPS := units[0], units[1], []byte{0x68, 0x53, 0x8f, 0x20}
-	frames[0].Payload = frames[0].Payload[2*h264.LengthSize+len(sps)+len(pps):]
+	frames[0].Payload = frames[0].Payload[2*nal.LengthSize+len(sps)+len(pps):]
 	encode := base64.StdEncoding.EncodeToString
 	camera := mockCamera{
 		sdp:     videoSDP + fmt.Sprintf("a=fmtp:96 sprop-parameter-sets=%s,%s,%s;packetization-mode=1\r\n", encode(sps), encode(unusedPPS), encode(pps)),
 		packets: slices.Concat(packetizeVideo(t, frames[:20], false)...),
 	}
-	received, err := h264.SplitLengthPrefixed(receiveFrames(t, "rtsp://"+camera.startServer(t)+"/stream", 1)[0].Payload, h264.LengthSize)
+	received, err := nal.SplitLengthPrefixed(receiveFrames(t, "rtsp://"+camera.startServer(t)+"/stream", 1)[0].Payload, nal.LengthSize)
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{sps, pps, unusedPPS}, received[:3])
 }

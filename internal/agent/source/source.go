@@ -1,7 +1,7 @@
-// Package source reads H.264 and audio from a camera or a file and dates each frame on the agent's clock.
+// Package source reads H.264, H.265 and audio from a camera or a file and dates each frame on the agent's clock.
 //
 // Run owns the goroutines that read the source, and one that calls Config.Emit. The RTMP sources of one port share a
-// listener, whose goroutines end with the last of them. The package imports media, media/h264, preauth, source/rtmp and wait.
+// listener, whose goroutines end with the last of them. The package imports media, its video packages, preauth, source/rtmp and wait.
 package source
 
 import (
@@ -54,8 +54,8 @@ type Frame struct {
 
 // Config configures Run.
 type Config struct {
-	// Location is an rtsp, rtsps, rtmp, srt or udp URL, the path of an MP4 or MPEG-TS file, or "-" for
-	// MPEG-TS on Stdin.
+	// Location is an rtsp, rtsps, rtmp, srt or udp URL, the path of an MP4, MPEG-TS or Annex B file, or "-" for
+	// MPEG-TS or Annex B on Stdin.
 	Location string
 	Stdin    io.Reader
 	// Input, if set, replaces Location.
@@ -82,15 +82,12 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// CodecError reports video that is not H.264.
+// CodecError reports video that is neither H.264 nor H.265.
 type CodecError struct{ Codec string }
 
 func (e CodecError) Error() string {
-	return fmt.Sprintf("the video codec is %s; set the encoder to H.264", e.Codec)
+	return fmt.Sprintf("the video codec is %s; set the encoder to H.264 or H.265", e.Codec)
 }
-
-// nameH265 gives both names under which cameras offer the codec.
-const nameH265 = "H.265 (HEVC)"
 
 var errNoVideo = errors.New("it has no video track")
 
@@ -147,7 +144,7 @@ func readToEnd(ctx context.Context, read readFunc, s *stream) error {
 	for {
 		err := read(ctx, s)
 		if s.flushAudio(); err == nil && s.frameCount == 0 {
-			err = errors.New("it ended before its first H.264 keyframe")
+			err = errors.New("it ended before its first keyframe")
 		}
 		if err != nil && ctx.Err() == nil {
 			s.setError(err)

@@ -93,8 +93,6 @@ func TestTruncatedFileGivesItsFramesAndThenAnError(t *testing.T) {
 
 func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ location, encoderOptions, expected string }{
-		{"clip.ts", "-c:v libx265 -x265-params log-level=none", "the video codec is H.265 (HEVC)"},
-		{"clip.mp4", "-c:v libx265 -x265-params log-level=none", "the video codec is H.265 (HEVC)"},
 		{"clip.ts", "-c:v mpeg2video", "the video codec is MPEG2 Video"},
 		{"clip.mp4", "-c:v libvpx-vp9", "the video codec is VP9"},
 		{"clip.ts", "-f lavfi -i sine=duration=1 -map 1", "no video track"},
@@ -175,7 +173,7 @@ func FuzzAssembleRTP(f *testing.F) {
 	f.Add([]byte("\x18\x00\x05\x67\x42\x00\x1e\x80\x00\x02\x68\x80"), []byte("\x7c\x85\x01"), []byte("\x7c\x45\x02"), uint32(3000))
 	f.Fuzz(func(t *testing.T, first, second, third []byte, timestamp uint32) {
 		fuzzReader(t, func(_ context.Context, s *stream) error {
-			assembler := newRTPVideo(s)
+			assembler := newRTPVideo(s, media.CodecH264)
 			for i, payload := range [][]byte{first, second, third} {
 				header := rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}
 				assembler.addPacket(&rtp.Packet{Header: header, Payload: payload})

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 // videoClockRate is the frequency of MPEG-TS and RTP video timestamps.
@@ -22,7 +22,7 @@ const keyframeWarningCount = 300
 
 var (
 	errVideoTimeout = fmt.Errorf("no video for %v", readTimeout)
-	errNoKeyframe   = errors.New("the video has had no keyframe with an SPS and a PPS; set the encoder's keyframe interval to 2 s")
+	errNoKeyframe   = errors.New("the video has had no keyframe with its parameter sets; set the encoder's keyframe interval to 2 s")
 	errClosed       = errors.New("the encoder closed the connection")
 )
 
@@ -62,7 +62,7 @@ type stream struct {
 // input is the state of one opening of a source, or of one connection to a listener.
 type input struct {
 	isRecorded, isPiped bool
-	normalizer          h264.Normalizer
+	normalizer          video.Normalizer
 	accessUnitCount     int
 	frameCount          int
 	audio               audioOutput
@@ -130,7 +130,7 @@ func (s *stream) reportDamage(err error) {
 }
 
 // buildPicture normalizes an access unit, and notes that the source is alive.
-func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
+func (s *stream) buildPicture(units [][]byte, isComplete bool) video.Picture {
 	if len(units) > 0 {
 		if s.watchdog != nil {
 			s.watchdog.resetTimeout(readTimeout)
@@ -146,7 +146,7 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 		if s.config.OnDiscard != nil {
 			s.config.OnDiscard()
 		}
-		return h264.Picture{}
+		return video.Picture{}
 	}
 	if picture.IsDamaged {
 		s.reportDamage(errors.New("a picture is missing or incomplete; video resumes at the next keyframe"))
@@ -154,7 +154,7 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	return picture
 }
 
-func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
+func (s *stream) writePicture(picture video.Picture, times pictureTimes) {
 	lateness := times.arrived.Sub(0) - times.decodeTime
 	if s.frameCount++; s.frameCount == 1 {
 		// The counters of a restarted encoder jump too, but so do its timestamps.
@@ -167,6 +167,7 @@ func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
 	}
 	frame := Frame{
 		Track:              media.TrackVideo,
+		Codec:              picture.Codec,
 		PresentationOffset: times.presentationTime - times.decodeTime,
 		Keyframe:           picture.IsKeyframe,
 		Damaged:            picture.IsDamaged,

@@ -72,7 +72,9 @@ func (f *feed) followFrames(ctx context.Context, handleFrame func(*fanout.Item) 
 	defer viewer.Close()
 	isLow := f.track == media.TrackLowVideo
 	viewer.AddSubscription(media.Now(), 0, fanout.Subscription{
-		Options:     fanout.Options{FurtherSeries: media.NewSeriesSet(f.track.Series(), media.SeriesAudio), IsDecoderLimited: isLow},
+		Options: fanout.Options{
+			FurtherSeries: media.NewSeriesSet(f.track.Series(), media.SeriesAudio), IsDecoderLimited: isLow, Codecs: media.AllVideoCodecs,
+		},
 		Camera:      f.camera,
 		IsOnLowRate: isLow,
 	})

@@ -7,16 +7,15 @@ import (
 
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/pion/rtp"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const (
-	lengthSize       = 4
 	videoPayloadType = 96
 	audioPayloadType = 97
 	// RFC 3551 assigns these to G.711 at 8 kHz in one channel.
@@ -26,13 +25,16 @@ const (
 	maxSequenceJump = 1000
 )
 
-var errFormatChanged = errors.New("the audio format has changed, so the reader needs a new description")
+var errFormatChanged = errors.New("a track's format has changed, so the reader needs a new description")
 
 // packetizer turns the frames of one track into RTP packets.
 type packetizer struct {
 	media    *description.Media
 	encode   func(payload []byte) ([]*rtp.Packet, error)
 	reporter senderReporter
+	codec    media.VideoCodec
+	// isStarted is set from the first frame on.
+	isStarted bool
 	// sequenceOffset is the number of RTP sequence numbers that were skipped for gaps.
 	sequenceOffset uint16
 }
@@ -46,24 +48,27 @@ func newPacketizer(keyframe *media.Frame) (*packetizer, error) {
 	if keyframe.Track == media.TrackAudio {
 		return newAudioPacketizer(keyframe.Payload)
 	}
-	video := &format.H264{PayloadTyp: videoPayloadType, PacketizationMode: 1}
-	units, err := h264.SplitLengthPrefixed(keyframe.Payload, lengthSize)
-	for _, unit := range units {
-		switch codec.NALUType(unit[0] & 0x1f) {
-		case codec.NALUTypeSPS:
-			video.SPS = unit
-		case codec.NALUTypePPS:
-			video.PPS = unit
-		}
-	}
-	encoder, encoderErr := video.CreateEncoder()
-	return &packetizer{media: describeMedia(description.MediaTypeVideo, video), encode: func(payload []byte) ([]*rtp.Packet, error) {
-		units, err := h264.SplitLengthPrefixed(payload, lengthSize)
+	codec := keyframe.VideoCodec()
+	videoFormat, encode, err := createVideoEncoder(video.ReadParameterSets(codec, keyframe.Payload))
+	return &packetizer{media: describeMedia(description.MediaTypeVideo, videoFormat), codec: codec, encode: func(payload []byte) ([]*rtp.Packet, error) {
+		units, err := nal.SplitLengthPrefixed(payload, nal.LengthSize)
 		if err != nil {
 			return nil, err
 		}
-		return encoder.Encode(units)
-	}}, errors.Join(err, encoderErr)
+		return encode(units)
+	}}, err
+}
+
+func createVideoEncoder(sets video.ParameterSets) (format.Format, func([][]byte) ([]*rtp.Packet, error), error) {
+	sps, pps := sets.GetLast(nal.KindSPS), sets.GetLast(nal.KindPPS)
+	if sets.Codec == media.CodecH265 {
+		h265 := &format.H265{PayloadTyp: videoPayloadType, VPS: sets.GetLast(nal.KindVPS), SPS: sps, PPS: pps}
+		encoder, err := h265.CreateEncoder()
+		return h265, encoder.Encode, err
+	}
+	h264 := &format.H264{PayloadTyp: videoPayloadType, PacketizationMode: 1, SPS: sps, PPS: pps}
+	encoder, err := h264.CreateEncoder()
+	return h264, encoder.Encode, err
 }
 
 func newAudioPacketizer(firstPayload []byte) (*packetizer, error) {
@@ -115,7 +120,15 @@ func createAudioEncoder(packet media.AudioPacket) (format.Format, func([]byte) (
 // packetizeFrame returns the packets of a frame that is presented at elapsed. It skips an RTP sequence number
 // for each of the missingCount frames before it, which readers report as loss.
 func (p *packetizer) packetizeFrame(frame *media.Frame, elapsed time.Duration, missingCount uint64) ([]*rtp.Packet, error) {
-	packets, err := p.encode(frame.Payload)
+	if frame.VideoCodec() != p.codec {
+		return nil, errFormatChanged
+	}
+	payload := frame.Payload
+	if frame.Track.IsVideo() && frame.IsKeyframe() && (!p.isStarted || missingCount > 0 || video.ParseEntryPoint(frame).IsBrokenLink) {
+		payload = video.BuildRestartPayload(frame)
+	}
+	p.isStarted = true
+	packets, err := p.encode(payload)
 	p.sequenceOffset += uint16(min(missingCount, maxSequenceJump))
 	for _, packet := range packets {
 		packet.SequenceNumber += p.sequenceOffset

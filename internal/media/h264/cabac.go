@@ -1,6 +1,10 @@
 package h264
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"example.com/fieldcam/internal/media/nal"
+)
 
 // The first context of each syntax element (H.264 table 9-34), and of each block category (table 9-40).
 const (
@@ -25,13 +29,13 @@ var blockContexts = [...]struct{ significant, last, level int }{
 // Its time is linear in its input: a decision takes at least 6 from codeRange, so at most 43 in a row read
 // no bit. Every loop within a macroblock has a constant limit, and the end of the input ends the slice.
 type cabacReader struct {
-	bits               *bitReader
+	bits               *nal.BitReader
 	codeRange, offset  uint32
 	contexts           [contextCount]struct{ state, mostProbable uint8 }
 	hadQuantizerChange bool
 }
 
-func newCABACReader(input *bitReader, quantizer int, initializers map[int][]int8) *cabacReader {
+func newCABACReader(input *nal.BitReader, quantizer int, initializers map[int][]int8) *cabacReader {
 	r := &cabacReader{bits: input}
 	for first, pairs := range initializers {
 		for index := range len(pairs) / 2 {
@@ -51,13 +55,13 @@ func countFlag(flag bool) int {
 }
 
 func (r *cabacReader) restart() {
-	r.bits.skipToByte(0)
-	r.codeRange, r.offset, r.hadQuantizerChange = 510, r.bits.readBits(9), false
+	r.bits.SkipToByte(0)
+	r.codeRange, r.offset, r.hadQuantizerChange = 510, r.bits.ReadBits(9), false
 }
 
 func (r *cabacReader) renormalize() {
 	if shift := 9 - bits.Len32(r.codeRange); shift > 0 {
-		r.codeRange, r.offset = r.codeRange<<shift, r.offset<<shift|r.bits.readBits(shift)
+		r.codeRange, r.offset = r.codeRange<<shift, r.offset<<shift|r.bits.ReadBits(shift)
 	}
 }
 
@@ -77,7 +81,7 @@ func (r *cabacReader) readDecision(contextIndex int) bool {
 }
 
 func (r *cabacReader) readBypass() bool {
-	if r.offset = r.offset<<1 | r.bits.readBits(1); r.offset < r.codeRange {
+	if r.offset = r.offset<<1 | r.bits.ReadBits(1); r.offset < r.codeRange {
 		return false
 	}
 	r.offset -= r.codeRange
@@ -181,7 +185,7 @@ func (r *cabacReader) skipQuantizerDelta(isPresent bool) {
 	const limit = 128
 	r.hadQuantizerChange = isPresent && r.readDecision(contextQuantizerDelta+countFlag(r.hadQuantizerChange))
 	if r.hadQuantizerChange && r.readDecision(contextQuantizerDelta+2) {
-		r.bits.checkSyntax(r.readUnary(contextQuantizerDelta+3, limit) < limit)
+		r.bits.CheckSyntax(r.readUnary(contextQuantizerDelta+3, limit) < limit)
 	}
 }
 
@@ -221,5 +225,5 @@ func (r *cabacReader) skipLevels(firstContext int, count int8) {
 }
 
 func (r *cabacReader) checkEndOfSlice(expected bool) {
-	r.bits.checkSyntax(r.readTermination() == expected)
+	r.bits.CheckSyntax(r.readTermination() == expected)
 }

@@ -94,7 +94,7 @@ func (r *cabacReader) readQuadrantTypeB() uint32 {
 func (r *cabacReader) readReference(left, top motion, _ uint32) (isNonzero bool) {
 	isNonzero = r.readDecision(contextReference + countFlag(left.hasNonzeroReference) + 2*countFlag(top.hasNonzeroReference))
 	if isNonzero && r.readDecision(contextReference+4) {
-		r.bits.checkSyntax(r.readUnary(contextReference+5, maxReferenceCount) < maxReferenceCount)
+		r.bits.CheckSyntax(r.readUnary(contextReference+5, maxReferenceCount) < maxReferenceCount)
 	}
 	return isNonzero
 }

@@ -1,6 +1,10 @@
 package h264
 
-import "strings"
+import (
+	"strings"
+
+	"example.com/fieldcam/internal/media/nal"
+)
 
 // codeTable is a binary tree of code words. A child is the index of a node, the complement of a value, or 0 for no code word.
 type codeTable [][2]int16
@@ -28,32 +32,32 @@ func newCodeTables(texts ...string) (tables []codeTable) {
 
 // cavlcReader is the entropyReader for variable-length codes (H.264 section 9.2).
 type cavlcReader struct {
-	*bitReader
+	*nal.BitReader
 	// runLength counts the rest of the current mb_skip_run, and the macroblock after it.
 	runLength uint32
 }
 
 func (r *cavlcReader) readCode(table codeTable) int {
-	node := table[0][r.readBits(1)]
+	node := table[0][r.ReadBits(1)]
 	for node > 0 {
-		node = table[node][r.readBits(1)]
+		node = table[node][r.ReadBits(1)]
 	}
-	r.checkSyntax(node != 0)
+	r.CheckSyntax(node != 0)
 	return max(int(^node), 0)
 }
 
 func (r *cavlcReader) readBoundedGolomb(limit uint32) uint32 {
-	value := r.readGolomb()
-	r.checkSyntax(value <= limit)
+	value := r.ReadGolomb()
+	r.CheckSyntax(value <= limit)
 	return min(value, limit)
 }
 
 func (*cavlcReader) restart()                                  {}
-func (r *cavlcReader) readTransformFlag(_, _ *macroblock) bool { return r.readFlag() }
+func (r *cavlcReader) readTransformFlag(_, _ *macroblock) bool { return r.ReadFlag() }
 func (r *cavlcReader) readChromaMode(_, _ *macroblock) bool    { return r.readBoundedGolomb(3) > 0 }
 
 // checkEndOfSlice checks only the skipped macroblocks, since the end of the data ends a slice.
-func (r *cavlcReader) checkEndOfSlice(expected bool) { r.checkSyntax(!expected || r.runLength <= 1) }
+func (r *cavlcReader) checkEndOfSlice(expected bool) { r.CheckSyntax(!expected || r.runLength <= 1) }
 
 func (r *cavlcReader) readSkipFlag(uint32, *macroblock, *macroblock) bool {
 	if r.runLength == 0 {
@@ -73,19 +77,19 @@ func (r *cavlcReader) readQuadrantType(sliceType uint32) uint32 {
 
 func (r *cavlcReader) readReference(_, _ motion, referenceCount uint32) (isNonzero bool) {
 	if referenceCount == 2 {
-		return !r.readFlag()
+		return !r.ReadFlag()
 	}
 	return r.readBoundedGolomb(referenceCount-1) > 0
 }
 
 func (r *cavlcReader) readMotionDifferences(_, _ motion) [2]uint8 {
-	r.skipGolombs(2)
+	r.SkipGolombs(2)
 	return [2]uint8{} // No code depends on them.
 }
 
 func (r *cavlcReader) skipPredictionMode() {
-	if !r.readFlag() {
-		r.readBits(3)
+	if !r.ReadFlag() {
+		r.ReadBits(3)
 	}
 }
 
@@ -97,7 +101,7 @@ func (r *cavlcReader) readCodedBlockPattern(_, _ *macroblock, isInter bool) uint
 	return uint32(intraBlockPatterns[code])
 }
 
-func (r *cavlcReader) skipQuantizerDelta(isPresent bool) { r.skipGolombs(countFlag(isPresent)) }
+func (r *cavlcReader) skipQuantizerDelta(isPresent bool) { r.SkipGolombs(countFlag(isPresent)) }
 
 func (r *cavlcReader) readBlock(category blockCategory, leftCount, topCount int8) int8 {
 	predicted := max(leftCount, topCount, 0)
@@ -114,33 +118,33 @@ func (r *cavlcReader) readBlock(category blockCategory, leftCount, topCount int8
 	if count > 0 && count < maxCoefficientCounts[category] {
 		zeroCount = r.readCode(zeroTables[count-1])
 	}
-	r.checkSyntax(count+zeroCount <= maxCoefficientCounts[category])
+	r.CheckSyntax(count+zeroCount <= maxCoefficientCounts[category])
 	for index := 1; index < count && zeroCount > 0; index++ {
 		zeroCount -= r.readCode(runTables[min(zeroCount, len(runTables))-1])
 	}
-	r.checkSyntax(zeroCount >= 0)
+	r.CheckSyntax(zeroCount >= 0)
 	return int8(count)
 }
 
 func (r *cavlcReader) skipLevels(count, trailingOneCount int) {
 	const maxPrefix, maxSuffixLength = 31, 6
 	for range trailingOneCount {
-		r.readFlag() // sign
+		r.ReadFlag() // sign
 	}
 	suffixLength := countFlag(count > 10 && trailingOneCount < 3)
 	for index := trailingOneCount; index < count; index++ {
 		prefix := 0
-		for prefix < maxPrefix && !r.readFlag() {
+		for prefix < maxPrefix && !r.ReadFlag() {
 			prefix++
 		}
 		code := prefix<<suffixLength + 2*countFlag(index == trailingOneCount && trailingOneCount < 3)
 		switch { // An escape code is above every threshold, whatever its suffix.
 		case prefix >= 15:
-			r.readBits(prefix - 3)
+			r.ReadBits(prefix - 3)
 		case prefix == 14 && suffixLength == 0:
-			r.readBits(4)
+			r.ReadBits(4)
 		case suffixLength > 0:
-			code += int(r.readBits(suffixLength))
+			code += int(r.ReadBits(suffixLength))
 		}
 		if suffixLength = max(suffixLength, 1); code/2+1 > 3<<(suffixLength-1) {
 			suffixLength = min(suffixLength+1, maxSuffixLength)

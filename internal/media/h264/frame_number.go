@@ -1,48 +1,36 @@
 package h264
 
-import "slices"
+import (
+	"slices"
 
-// pictureOrder is what frame_num says about the reference pictures before a picture.
-type pictureOrder int
-
-const (
-	orderUnknown pictureOrder = iota
-	orderConsecutive
-	orderGap
+	"example.com/fieldcam/internal/media/nal"
 )
 
-// ReferenceTracker follows frame_num, which counts reference pictures modulo at least 16 and restarts
+// referenceTracker follows frame_num, which counts reference pictures modulo at least 16 and restarts
 // at each IDR picture (H.264 section 7.4.3). The zero value has seen no picture.
-type ReferenceTracker struct {
+type referenceTracker struct {
 	parameters parsedParameters
 	// last is the header of the latest picture.
-	last SliceHeader
+	last sliceHeader
 }
 
-// AddPicture takes the next payload in decoding order, and reports whether its frame_num shows that no
-// reference picture is missing before it. It returns false if it cannot tell.
-func (t *ReferenceTracker) AddPicture(payload []byte) (isConsecutive bool) {
-	return t.addUnits(splitPayload(payload)) == orderConsecutive
-}
+func (t *referenceTracker) CountSinceIDR() int { return int(t.last.frameNumber) }
 
-// FrameNumber returns the frame_num of the latest picture, if AddPicture returned true for it.
-func (t *ReferenceTracker) FrameNumber() int { return int(t.last.frameNumber) }
-
-func (t *ReferenceTracker) addUnits(units [][]byte) pictureOrder {
+func (t *referenceTracker) AddPicture(units [][]byte) nal.Continuity {
 	for _, unit := range units {
 		t.parameters.addUnit(unit)
 	}
 	previous := t.last
-	t.last = SliceHeader{}
-	if index := slices.IndexFunc(units, IsSlice); index >= 0 {
+	t.last = sliceHeader{}
+	if index := slices.IndexFunc(units, isSlice); index >= 0 {
 		t.last = t.parameters.parseSliceHeader(units[index])
 	}
 	return compareFrameNumbers(previous, t.last)
 }
 
-func compareFrameNumbers(previous, next SliceHeader) pictureOrder {
-	if !previous.IsKnown || !next.IsKnown {
-		return orderUnknown
+func compareFrameNumbers(previous, next sliceHeader) nal.Continuity {
+	if !previous.isKnown || !next.isKnown {
+		return nal.ContinuityUnknown
 	}
 	if previous.resetsFrameNumber {
 		previous.frameNumber = 0
@@ -54,16 +42,10 @@ func compareFrameNumbers(previous, next SliceHeader) pictureOrder {
 	// Both fields of a frame have one frame_num, so it does not show that one of them is missing.
 	switch number := next.frameNumber; {
 	case number == expected && !previous.isField && !next.isField:
-		return orderConsecutive
+		return nal.ContinuityIntact
 	case number == expected, number == previous.frameNumber && previous.isField, next.isIDR, next.sps.GapsInFrameNumValueAllowedFlag:
-		return orderUnknown
+		return nal.ContinuityUnknown
 	default:
-		return orderGap
+		return nal.ContinuityBroken
 	}
-}
-
-// splitPayload returns the NAL units of a frame's payload. A malformed payload has none.
-func splitPayload(payload []byte) [][]byte {
-	units, _ := SplitLengthPrefixed(payload, LengthSize)
-	return units
 }

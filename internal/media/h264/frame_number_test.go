@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // baselineSPS is from x264, and has a frame_num of 4 bits.
@@ -13,11 +15,13 @@ var baselineSPS = []byte{
 
 var baselinePPS = []byte{0x68, 0xcb, 0x8c, 0xb2}
 
+var userData = []byte{0x06, 5, 1, 6, 0x80}
+
 func newSlice(nalHeader, frameNumber byte) []byte { return []byte{nalHeader, 0xe1 | frameNumber<<1} }
 
 func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
 	const idr, reference, nonReference = 0x65, 0x41, 0x01
-	var tracker ReferenceTracker
+	var tracker referenceTracker
 	for _, step := range []struct {
 		name     string
 		units    [][]byte
@@ -32,29 +36,30 @@ func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
 		{"truncated slice", [][]byte{{reference}}, false},
 		{"picture after it", [][]byte{newSlice(reference, 1)}, false},
 	} {
-		require.Equal(t, step.expected, tracker.AddPicture(joinLengthPrefixed(step.units)), step.name)
+		require.Equal(t, step.expected, tracker.AddPicture(step.units) == nal.ContinuityIntact, step.name)
 	}
 }
 
 func TestOnlyAResetOperationRestartsFrameNumbers(t *testing.T) {
 	// P slices with frame_num 3. The second has memory_management_control_operation 5.
-	for expected, slice := range map[pictureOrder][]byte{orderGap: {0x41, 0xe6, 0x20}, orderConsecutive: {0x41, 0xe6, 0x4d, 0x80}} {
-		var tracker ReferenceTracker
-		tracker.addUnits([][]byte{baselineSPS, baselinePPS, slice})
-		require.Equal(t, expected, tracker.addUnits([][]byte{newSlice(0x41, 1)}))
+	for expected, slice := range map[nal.Continuity][]byte{nal.ContinuityBroken: {0x41, 0xe6, 0x20}, nal.ContinuityIntact: {0x41, 0xe6, 0x4d, 0x80}} {
+		var tracker referenceTracker
+		tracker.AddPicture([][]byte{baselineSPS, baselinePPS, slice})
+		require.Equal(t, expected, tracker.AddPicture([][]byte{newSlice(0x41, 1)}))
 	}
 }
 
 func FuzzReferenceTracker(f *testing.F) {
-	f.Add(joinLengthPrefixed([][]byte{baselineSPS, baselinePPS, newSlice(0x65, 0)}), joinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
+	f.Add(nal.JoinLengthPrefixed([][]byte{baselineSPS, baselinePPS, newSlice(0x65, 0)}), nal.JoinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		var tracker ReferenceTracker
-		require.False(t, tracker.AddPicture(first))
+		var tracker referenceTracker
+		require.NotEqual(t, nal.ContinuityIntact, tracker.AddPicture(nal.SplitPayload(first)))
 		var refresh RefreshTracker
 		require.True(t, !refresh.AddPicture(first) || refresh.AddPicture(second))
-		require.Equal(t, ReadOrientation(first), ConvertMatrix(ReadOrientation(first).Matrix()))
-		if tracker.AddPicture(second) {
-			require.Less(t, tracker.FrameNumber(), 1<<16)
+		orientation := Syntax{}.ParseEntryPoint(nal.SplitPayload(first)).Orientation
+		require.Equal(t, orientation, nal.ConvertMatrix(orientation.Matrix()))
+		if tracker.AddPicture(nal.SplitPayload(second)) == nal.ContinuityIntact {
+			require.Less(t, tracker.CountSinceIDR(), 1<<16)
 		}
 	})
 }

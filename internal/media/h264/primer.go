@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 const (
@@ -23,19 +25,14 @@ type Primer struct {
 	Payloads [][]byte
 }
 
-// MayNeedPrimer reports whether the payload of a keyframe has a slice that is not of an IDR picture.
-func MayNeedPrimer(keyframe []byte) bool {
-	return slices.ContainsFunc(splitPayload(keyframe), func(unit []byte) bool { return IsSlice(unit) && !isIDRSlice(unit) })
-}
-
 // BuildPrimer returns what to decode before payloads, which start with a keyframe and have no leading picture.
 // It is empty if they release no earlier reference.
 func BuildPrimer(payloads [][]byte) Primer {
-	var references ReferenceTracker
-	units := splitPayload(payloads[0])
-	references.addUnits(units)
+	var references referenceTracker
+	units := nal.SplitPayload(payloads[0])
+	references.AddPicture(units)
 	keyframe, ppsID := references.last, slices.Index(references.parameters.pps[:], nil)
-	if !keyframe.IsKnown || keyframe.isIDR || ppsID < 0 || !canBuildPrimer(keyframe.sps) {
+	if !keyframe.isKnown || keyframe.isIDR || ppsID < 0 || !canBuildPrimer(keyframe.sps) {
 		return Primer{}
 	}
 	kept := listReleasedReferences(payloads)
@@ -49,10 +46,10 @@ func BuildPrimer(payloads [][]byte) Primer {
 	}
 	pps, distance := b.buildPPS(), uint32(len(copies)+1)
 	units = slices.DeleteFunc(units, func(unit []byte) bool { return !isParameterSet(unit) })
-	primer := Primer{pps, [][]byte{joinLengthPrefixed(append(units, pps, b.buildGraySlice(distance)))}}
+	primer := Primer{pps, [][]byte{nal.JoinLengthPrefixed(append(units, pps, b.buildGraySlice(distance)))}}
 	for _, released := range copies {
 		distance--
-		primer.Payloads = append(primer.Payloads, joinLengthPrefixed([][]byte{b.buildCopySlice(distance, released)}))
+		primer.Payloads = append(primer.Payloads, nal.JoinLengthPrefixed([][]byte{b.buildCopySlice(distance, released)}))
 	}
 	return primer
 }
@@ -64,13 +61,13 @@ func canBuildPrimer(sps *codec.SPS) bool {
 
 // listReleasedReferences returns how far before the first payload, in frame numbers, the references are that payloads release.
 func listReleasedReferences(payloads [][]byte) (distances []uint32) {
-	var references ReferenceTracker
+	var references referenceTracker
 	var elapsed uint32
 	for index, payload := range payloads {
 		previousNumber := references.last.frameNumber
-		references.addUnits(splitPayload(payload))
+		references.AddPicture(nal.SplitPayload(payload))
 		header := references.last
-		if !header.IsKnown || header.isField || header.isIDR || header.resetsFrameNumber {
+		if !header.isKnown || header.isField || header.isIDR || header.resetsFrameNumber {
 			break
 		}
 		if index > 0 {
@@ -103,16 +100,16 @@ func planCopies(keptDistances []uint32, referenceCount uint32) [][]uint32 {
 }
 
 type primerBuilder struct {
-	keyframe SliceHeader
+	keyframe sliceHeader
 	ppsID    uint32
 }
 
 // buildPPS selects CAVLC, one slice group, one reference and no optional field.
 func (b primerBuilder) buildPPS() []byte {
-	var w bitWriter
-	w.writeGolombs(b.ppsID, b.keyframe.pps.spsID)
-	w.writeBits(0b00_111_000_111_000, 14)
-	return w.finishUnit(referenceMask | byte(codec.NALUTypePPS))
+	var w nal.BitWriter
+	w.WriteGolombs(b.ppsID, b.keyframe.pps.spsID)
+	w.WriteBits(0b00_111_000_111_000, 14)
+	return w.FinishUnit(referenceMask | byte(codec.NALUTypePPS))
 }
 
 func (b primerBuilder) countMacroblocks() uint32 {
@@ -121,50 +118,50 @@ func (b primerBuilder) countMacroblocks() uint32 {
 }
 
 // startSlice writes the fields that identify the picture at distance before the keyframe. An I slice is of an IDR picture.
-func (b primerBuilder) startSlice(sliceType, distance uint32) *bitWriter {
-	w, sps, frameNumber := &bitWriter{}, b.keyframe.sps, b.keyframe.frameNumber-distance
+func (b primerBuilder) startSlice(sliceType, distance uint32) *nal.BitWriter {
+	w, sps, frameNumber := &nal.BitWriter{}, b.keyframe.sps, b.keyframe.frameNumber-distance
 	if sliceType == sliceI {
 		frameNumber = 0
 	}
-	w.writeGolombs(0, sliceType+sliceTypeCount, b.ppsID)
-	w.writeBits(uint64(frameNumber), bits.Len32(b.keyframe.maxFrameNumber)-1)
-	w.writeBits(0, countFlag(!sps.FrameMbsOnlyFlag)) // field_pic_flag
+	w.WriteGolombs(0, sliceType+sliceTypeCount, b.ppsID)
+	w.WriteBits(uint64(frameNumber), bits.Len32(b.keyframe.maxFrameNumber)-1)
+	w.WriteBits(0, countFlag(!sps.FrameMbsOnlyFlag)) // field_pic_flag
 	if sliceType == sliceI {
-		w.writeGolombs(0) // idr_pic_id
+		w.WriteGolombs(0) // idr_pic_id
 	}
 	if sps.PicOrderCntType == 0 {
-		w.writeBits(uint64(b.keyframe.orderCount-2*distance), bits.Len32(b.keyframe.maxOrderCount)-1)
+		w.WriteBits(uint64(b.keyframe.orderCount-2*distance), bits.Len32(b.keyframe.maxOrderCount)-1)
 	} else if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
-		w.writeGolombs(0)
+		w.WriteGolombs(0)
 	}
 	return w
 }
 
 func (b primerBuilder) buildGraySlice(distance uint32) []byte {
 	w, sps := b.startSlice(sliceI, distance), b.keyframe.sps
-	w.writeBits(0, 2) // dec_ref_pic_marking
-	w.writeGolombs(0) // slice_qp_delta
+	w.WriteBits(0, 2) // dec_ref_pic_marking
+	w.WriteGolombs(0) // slice_qp_delta
 	for index := range b.countMacroblocks() {
-		w.writeBits(0, countFlag(sps.MbAdaptiveFrameFieldFlag && index%2 == 0)) // mb_field_decoding_flag
-		if w.writeGolombs(typeGray); sps.ChromaFormatIdc == 1 || sps.ChromaFormatIdc == 2 {
-			w.writeGolombs(0) // intra_chroma_pred_mode
+		w.WriteBits(0, countFlag(sps.MbAdaptiveFrameFieldFlag && index%2 == 0)) // mb_field_decoding_flag
+		if w.WriteGolombs(typeGray); sps.ChromaFormatIdc == 1 || sps.ChromaFormatIdc == 2 {
+			w.WriteGolombs(0) // intra_chroma_pred_mode
 		}
-		w.writeGolombs(0)                                           // mb_qp_delta
-		w.writeBits(0b111, 1+2*countFlag(sps.ChromaFormatIdc == 3)) // an empty DC block for each plane that is coded like luma
+		w.WriteGolombs(0)                                           // mb_qp_delta
+		w.WriteBits(0b111, 1+2*countFlag(sps.ChromaFormatIdc == 3)) // an empty DC block for each plane that is coded like luma
 	}
-	return w.finishUnit(referenceMask | byte(codec.NALUTypeIDR))
+	return w.FinishUnit(referenceMask | byte(codec.NALUTypeIDR))
 }
 
 // buildCopySlice returns a P slice that skips every macroblock.
 func (b primerBuilder) buildCopySlice(distance uint32, releasedDistances []uint32) []byte {
 	w := b.startSlice(sliceP, distance)
-	w.writeBits(0, 2) // the default reference list
-	if w.writeBits(uint64(countFlag(len(releasedDistances) > 0)), 1); len(releasedDistances) > 0 {
+	w.WriteBits(0, 2) // the default reference list
+	if w.WriteBits(uint64(countFlag(len(releasedDistances) > 0)), 1); len(releasedDistances) > 0 {
 		for _, released := range releasedDistances {
-			w.writeGolombs(releaseOperation, released-1)
+			w.WriteGolombs(releaseOperation, released-1)
 		}
-		w.writeGolombs(0)
+		w.WriteGolombs(0)
 	}
-	w.writeGolombs(0, b.countMacroblocks()) // slice_qp_delta, mb_skip_run
-	return w.finishUnit(referenceMask | byte(codec.NALUTypeNonIDR))
+	w.WriteGolombs(0, b.countMacroblocks()) // slice_qp_delta, mb_skip_run
+	return w.FinishUnit(referenceMask | byte(codec.NALUTypeNonIDR))
 }

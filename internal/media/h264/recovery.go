@@ -3,6 +3,8 @@ package h264
 import (
 	"math"
 	"math/bits"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // recoveryPoint is an SEI message that marks a keyframe which is not an IDR picture (H.264 section D.2.8).
@@ -14,11 +16,11 @@ type recoveryPoint struct {
 }
 
 func findRecoveryPoint(units [][]byte) (point recoveryPoint, isFound bool) {
-	for r := range findMessages(units, seiRecoveryPoint) {
+	for r := range nal.FindMessages(units, getMessages, nal.MessageRecoveryPoint) {
 		isFound = true
-		point.frameCount = min(r.readGolomb(), math.MaxUint16)
-		r.readFlag() // exact_match_flag
-		point.isBrokenLink = r.readFlag() || point.isBrokenLink
+		point.frameCount = min(r.ReadGolomb(), math.MaxUint16)
+		r.ReadFlag() // exact_match_flag
+		point.isBrokenLink = r.ReadFlag() || point.isBrokenLink
 	}
 	return point, isFound
 }
@@ -29,19 +31,13 @@ func (p recoveryPoint) buildUnit() []byte {
 	if p.isBrokenLink {
 		fields |= brokenLinkFlag
 	}
-	return buildMessageUnit(seiRecoveryPoint, fields, 2*bits.Len32(p.frameCount+1)-1+flagBitCount)
-}
-
-// IsBrokenLink reports whether decoding must start anew at a keyframe, because pictures are missing before it.
-func IsBrokenLink(keyframe []byte) bool {
-	point, _ := findRecoveryPoint(splitPayload(keyframe))
-	return point.isBrokenLink
+	return nal.BuildMessageUnit(messageHeader, nal.MessageRecoveryPoint, fields, 2*bits.Len32(p.frameCount+1)-1+flagBitCount)
 }
 
 // RefreshTracker follows the pictures from the keyframe at which decoding starts. With intra refresh, that keyframe
 // is correct only in part, and the following pictures complete it. The zero value expects the keyframe.
 type RefreshTracker struct {
-	references ReferenceTracker
+	references referenceTracker
 	started    bool
 	// remainingCount is the increase of frame_num that the refresh still takes.
 	remainingCount uint32
@@ -52,12 +48,12 @@ func (t *RefreshTracker) AddPicture(payload []byte) (isComplete bool) {
 	if t.started && t.remainingCount == 0 {
 		return true
 	}
-	units, previousNumber := splitPayload(payload), t.references.last.frameNumber
-	t.references.addUnits(units)
+	units, previousNumber := nal.SplitPayload(payload), t.references.last.frameNumber
+	t.references.AddPicture(units)
 	if header := t.references.last; !t.started || header.isIDR {
 		point, _ := findRecoveryPoint(units)
 		t.started, t.remainingCount = true, point.frameCount
-	} else if header.IsKnown {
+	} else if header.isKnown {
 		t.remainingCount -= min(t.remainingCount, (header.frameNumber-previousNumber)%header.maxFrameNumber)
 	} else {
 		t.remainingCount--

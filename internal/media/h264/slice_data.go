@@ -3,6 +3,8 @@ package h264
 import (
 	"bytes"
 	"slices"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 const (
@@ -83,9 +85,9 @@ type entropyReader interface {
 // of a progressive 4:2:0 picture.
 func (p *parsedParameters) checkSlices(units [][]byte) (isChecked, isComplete bool) {
 	var starts []int
-	units = slices.DeleteFunc(slices.Clone(units), func(unit []byte) bool { return !IsSlice(unit) || p.parseSliceHeader(unit).isRepetition })
+	units = slices.DeleteFunc(slices.Clone(units), func(unit []byte) bool { return !isSlice(unit) || p.parseSliceHeader(unit).isRepetition })
 	for _, unit := range units {
-		starts = append(starts, int(min(newUnitReader(unit, slicePrefixSize).readGolomb(), maxMacroblocks)))
+		starts = append(starts, int(min(newUnitReader(unit, slicePrefixSize).ReadGolomb(), maxMacroblocks)))
 	}
 	if len(starts) == 0 {
 		return false, true
@@ -112,24 +114,24 @@ func (p *parsedParameters) checkSlices(units [][]byte) (isChecked, isComplete bo
 
 // sliceParser follows H.264 sections 7.3.4 and 7.3.5, and reconstructs nothing.
 type sliceParser struct {
-	bits               *bitReader
+	bits               *nal.BitReader
 	entropy            entropyReader
-	header             SliceHeader
+	header             sliceHeader
 	current, left, top *macroblock
 }
 
 // parseSlice reports whether unit has exactly macroblockCount macroblocks.
 func (p *parsedParameters) parseSlice(unit []byte, macroblockCount int) bool {
 	r := newUnitReader(unit, len(unit))
-	r.data = bytes.TrimRight(r.data, "\x00") // cabac_zero_words
-	s := sliceParser{bits: r, entropy: &cavlcReader{bitReader: r}, header: p.readSliceHeader(r, unit)}
+	r.Data = bytes.TrimRight(r.Data, "\x00") // cabac_zero_words
+	s := sliceParser{bits: r, entropy: &cavlcReader{BitReader: r}, header: p.readSliceHeader(r, unit)}
 	initializers := contextInitializers
 	if s.header.pps.usesCABAC && s.header.sliceType != sliceI {
-		initializers = interContextInitializers[min(r.readGolomb(), uint32(len(interContextInitializers)-1))]
+		initializers = interContextInitializers[min(r.ReadGolomb(), uint32(len(interContextInitializers)-1))]
 	}
-	quantizer := s.header.pps.initialQuantizer + r.readSignedGolomb()
-	if s.header.pps.hasDeblockingControl && r.readGolomb() != 1 {
-		r.skipGolombs(2)
+	quantizer := s.header.pps.initialQuantizer + r.ReadSignedGolomb()
+	if s.header.pps.hasDeblockingControl && r.ReadGolomb() != 1 {
+		r.SkipGolombs(2)
 	}
 	if s.header.pps.usesCABAC {
 		s.entropy = newCABACReader(r, quantizer, initializers)
@@ -137,7 +139,7 @@ func (p *parsedParameters) parseSlice(unit []byte, macroblockCount int) bool {
 	s.entropy.restart()
 	width := int(s.header.sps.PicWidthInMbsMinus1) + 1
 	recent := make([]macroblock, min(width, max(macroblockCount, 0))+1)
-	for index := 0; index < macroblockCount && r.err == nil; index++ {
+	for index := 0; index < macroblockCount && r.Err == nil; index++ {
 		s.current, s.left, s.top = &recent[index%len(recent)], &unavailableMacroblock, &unavailableMacroblock
 		if index > 0 && (int(s.header.firstMacroblock)+index)%width > 0 {
 			s.left = &recent[(index-1)%len(recent)]
@@ -148,7 +150,7 @@ func (p *parsedParameters) parseSlice(unit []byte, macroblockCount int) bool {
 		s.parseMacroblock()
 		s.entropy.checkEndOfSlice(index == macroblockCount-1)
 	}
-	return r.err == nil && 8*len(r.data)-r.position <= maxTrailingBits
+	return r.Err == nil && 8*len(r.Data)-r.Position <= maxTrailingBits
 }
 
 func (s *sliceParser) parseMacroblock() {
@@ -163,7 +165,7 @@ func (s *sliceParser) parseMacroblock() {
 		s.parseInterMacroblock(mbType)
 	case mbType == interTypeCount+typePCM:
 		*m = pcmMacroblock
-		s.bits.skipToByte(32*int(8+s.header.sps.BitDepthLumaMinus8&7) + 16*int(8+s.header.sps.BitDepthChromaMinus8&7))
+		s.bits.SkipToByte(32*int(8+s.header.sps.BitDepthLumaMinus8&7) + 16*int(8+s.header.sps.BitDepthChromaMinus8&7))
 		s.entropy.restart()
 		return
 	default:

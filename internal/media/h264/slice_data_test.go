@@ -1,13 +1,14 @@
 package h264
 
 import (
-	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 // encodePictures returns the NAL units of each picture. Unless options say otherwise, there are six intra pictures.
@@ -19,11 +20,11 @@ func encodePictures(t testing.TB, size, options string) [][][]byte {
 }
 
 func splitPictures(byteStream []byte) (pictures [][][]byte) {
-	var splitter Splitter
+	var splitter splitter
 	var leading [][]byte
-	for _, unit := range SplitAnnexB(byteStream) {
-		if leading = append(leading, unit); IsSlice(unit) {
-			if _, boundary := splitter.ClassifySlice(unit); boundary != SamePicture {
+	for _, unit := range nal.SplitAnnexB(byteStream) {
+		if leading = append(leading, unit); isSlice(unit) {
+			if _, boundary := splitter.ClassifySlice(unit); boundary != nal.SamePicture {
 				pictures = append(pictures, nil)
 			}
 			pictures[len(pictures)-1], leading = append(pictures[len(pictures)-1], leading...), nil
@@ -31,30 +32,6 @@ func splitPictures(byteStream []byte) (pictures [][][]byte) {
 		splitter.AddUnit(unit)
 	}
 	return pictures
-}
-
-func TestIntraPictureIsDamagedOnlyIfBytesAreMissing(t *testing.T) {
-	for _, options := range []string{
-		"-crf 23", "-crf 50", "-profile:v main -slices 4", "-x264-params slice-max-mbs=7:no-deblock=1", "-pix_fmt yuv420p10le -qp 3",
-		"-vf noise=alls=100 -qp 1 -psy 0", // Most macroblocks are PCM.
-	} {
-		for _, coder := range []string{" -coder cabac", " -coder cavlc"} {
-			t.Run(options+coder, func(t *testing.T) {
-				t.Parallel()
-				normalizer, random := Normalizer{ChecksSliceData: true}, rand.New(rand.NewPCG(1, 2))
-				for _, units := range encodePictures(t, "176x100", options+coder) {
-					require.True(t, normalizer.Normalize(units, true).IsKeyframe)
-					byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(units[slices.IndexFunc(units, IsSlice):]))
-					require.NoError(t, err)
-					for range 20 {
-						start := 10 + random.IntN(len(byteStream)/2)
-						damaged := slices.Concat(byteStream[:start], byteStream[start+len(byteStream)/3:])
-						require.True(t, normalizer.Normalize(SplitAnnexB(damaged), true).IsDamaged, "bytes from %d", start)
-					}
-				}
-			})
-		}
-	}
 }
 
 func TestInterPictureIsDamagedOnlyIfBytesAreMissing(t *testing.T) {
@@ -84,74 +61,13 @@ func TestInterPictureIsDamagedOnlyIfBytesAreMissing(t *testing.T) {
 	}
 }
 
-func TestStreamWhoseInterSlicesCannotBeParsedIsStillRecorded(t *testing.T) {
-	normalizer := Normalizer{ChecksSliceData: true}
-	for index, units := range encodePictures(t, "64x64", "-frames 20 -g 10 -bf 0 -sc_threshold 0") {
-		if index%10 != 0 {
-			units[len(units)-1] = slices.Concat(units[len(units)-1], []byte("the vendor's trailer"))
-		}
-		require.Equal(t, index > 0 && index < 10, normalizer.Normalize(units, true).IsDamaged, "picture %d", index)
-	}
-}
-
-func TestStreamWhoseSlicesCannotBeParsedIsStillRecorded(t *testing.T) {
-	for _, options := range []string{"-flags +ildct", "-pix_fmt yuv422p", "-pix_fmt gray"} {
-		normalizer := Normalizer{ChecksSliceData: true}
-		require.True(t, normalizer.Normalize(encodePictures(t, "64x64", options)[0], true).IsKeyframe, options)
-	}
-	normalizer := Normalizer{ChecksSliceData: true}
-	for index, units := range encodePictures(t, "64x64", "") {
-		units[len(units)-1] = slices.Concat(units[len(units)-1], []byte("the vendor's trailer"))
-		require.Equal(t, index >= maxInitialFailures, normalizer.Normalize(units, true).IsKeyframe)
-	}
-}
-
-func TestLossInTheFirstKeyframesDoesNotEndTheCheck(t *testing.T) {
-	normalizer := Normalizer{ChecksSliceData: true}
-	intact := encodePictures(t, "64x64", "")[0]
-	truncated, last := slices.Clone(intact), len(intact)-1
-	truncated[last] = intact[last][:len(intact[last])/2]
-	for range maxInitialFailures {
-		require.False(t, normalizer.Normalize(truncated, true).IsKeyframe)
-	}
-	require.True(t, normalizer.Normalize(intact, true).IsKeyframe)
-	require.True(t, normalizer.Normalize(truncated, true).IsDamaged)
-}
-
 func TestCABACDecisionCountIsLinearInTheInput(t *testing.T) {
 	const size, maxDecisionsPerBit = 1000, 43
-	input := &bitReader{data: make([]byte, size)} // Zeros select the most probable value, which takes the fewest bits.
+	input := &nal.BitReader{Data: make([]byte, size)} // Zeros select the most probable value, which takes the fewest bits.
 	r := newCABACReader(input, 26, contextInitializers)
 	r.restart()
 	for range 8 * size * maxDecisionsPerBit {
 		r.readDecision(contextMacroblockType)
 	}
-	require.Error(t, input.err, "the decisions must have exhausted the input")
-}
-
-func FuzzCheckSliceData(f *testing.F) {
-	for _, options := range []string{"-coder cabac", "-coder cavlc"} {
-		byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(slices.Concat(encodePictures(f, "32x32", options+" -g 3")[3:]...)))
-		require.NoError(f, err)
-		f.Add(byteStream)
-	}
-	f.Fuzz(func(t *testing.T, byteStream []byte) {
-		normalizer := Normalizer{ChecksSliceData: true}
-		for _, units := range splitPictures(byteStream) {
-			picture := normalizer.Normalize(units, true)
-			require.False(t, picture.IsKeyframe && picture.IsDamaged)
-		}
-	})
-}
-
-func BenchmarkCheckSliceData(b *testing.B) {
-	for _, coder := range []string{"cabac", "cavlc"} {
-		b.Run(coder, func(b *testing.B) {
-			units := encodePictures(b, "1280x720", "-vf noise=alls=12 -qp 27 -coder "+coder)[0]
-			b.SetBytes(int64(len(joinLengthPrefixed(units))))
-			for b.Loop() {
-				require.True(b, (&Normalizer{ChecksSliceData: true}).Normalize(units, true).IsKeyframe)
-			}
-		})
-	}
+	require.Error(t, input.Err, "the decisions must have exhausted the input")
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 const (
@@ -29,19 +31,19 @@ const (
 
 var referenceListCounts = [sliceTypeCount]int{sliceP: 1, sliceB: 2, sliceI: 0, sliceSP: 1, sliceSI: 0}
 
-func newUnitReader(unit []byte, maxSize int) *bitReader {
-	return &bitReader{data: codec.EmulationPreventionRemove(unit[1:min(len(unit), maxSize)])}
+func newUnitReader(unit []byte, maxSize int) *nal.BitReader {
+	return &nal.BitReader{Data: codec.EmulationPreventionRemove(unit[1:min(len(unit), maxSize)])}
 }
 
 // isFirstSlice reports whether unit is a slice whose first_mb_in_slice is 0.
-func isFirstSlice(unit []byte) bool { return IsSlice(unit) && len(unit) > 1 && unit[1]&0x80 != 0 }
+func isFirstSlice(unit []byte) bool { return isSlice(unit) && len(unit) > 1 && unit[1]&0x80 != 0 }
 
 // isIntraReference reports whether every slice of units is an I slice of a reference picture.
 func isIntraReference(units [][]byte) bool {
 	return !slices.ContainsFunc(units, func(unit []byte) bool {
 		r := newUnitReader(unit, slicePrefixSize)
-		r.skipGolombs(1)
-		return IsSlice(unit) && (r.readGolomb()%sliceTypeCount != sliceI || unit[0]&referenceMask == 0)
+		r.SkipGolombs(1)
+		return isSlice(unit) && (r.ReadGolomb()%sliceTypeCount != sliceI || unit[0]&referenceMask == 0)
 	})
 }
 
@@ -75,20 +77,20 @@ func (p *parsedParameters) addUnit(unit []byte) {
 		}
 	case codec.NALUTypePPS:
 		r := newUnitReader(unit, maxHeaderSize)
-		id := min(r.readGolomb(), maxPPSID)
-		pps := &pictureParameters{spsID: min(r.readGolomb(), maxSPSID)}
-		pps.usesCABAC = r.readFlag()
-		pps.hasBottomFieldOrder = r.readFlag()
-		hasSliceGroups := r.readGolomb() > 0
-		pps.referenceCounts = [2]uint32{r.readGolomb() + 1, r.readGolomb() + 1}
-		pps.hasWeights = [3]bool{false, r.readFlag(), r.readBits(2) == 1}
-		pps.initialQuantizer = 26 + r.readSignedGolomb()
-		r.skipGolombs(2) // other quantization parameters
-		pps.hasDeblockingControl = r.readFlag()
-		r.readFlag() // constrained_intra_pred_flag
-		pps.hasRedundantCount = r.readFlag()
-		pps.allows8x8Transform = r.hasMoreData() && r.readFlag()
-		if p.pps[id] = pps; r.err != nil || hasSliceGroups {
+		id := min(r.ReadGolomb(), maxPPSID)
+		pps := &pictureParameters{spsID: min(r.ReadGolomb(), maxSPSID)}
+		pps.usesCABAC = r.ReadFlag()
+		pps.hasBottomFieldOrder = r.ReadFlag()
+		hasSliceGroups := r.ReadGolomb() > 0
+		pps.referenceCounts = [2]uint32{r.ReadGolomb() + 1, r.ReadGolomb() + 1}
+		pps.hasWeights = [3]bool{false, r.ReadFlag(), r.ReadBits(2) == 1}
+		pps.initialQuantizer = 26 + r.ReadSignedGolomb()
+		r.SkipGolombs(2) // other quantization parameters
+		pps.hasDeblockingControl = r.ReadFlag()
+		r.ReadFlag() // constrained_intra_pred_flag
+		pps.hasRedundantCount = r.ReadFlag()
+		pps.allows8x8Transform = r.HasMoreData() && r.ReadFlag()
+		if p.pps[id] = pps; r.Err != nil || hasSliceGroups {
 			p.pps[id] = nil
 		}
 	}
@@ -102,10 +104,10 @@ type pictureIdentity struct {
 	isField, isBottomField         bool
 }
 
-// SliceHeader has the fields that delimit and order a stream's pictures.
-type SliceHeader struct {
-	// IsKnown is false if pictureIdentity is cut off, or a parameter set is missing. Only isFirstSlice is then set.
-	IsKnown bool
+// sliceHeader has the fields that delimit and order a stream's pictures.
+type sliceHeader struct {
+	// isKnown is false if pictureIdentity is cut off, or a parameter set is missing. Only isFirstSlice is then set.
+	isKnown bool
 	pictureIdentity
 	sps *codec.SPS
 	pps *pictureParameters
@@ -126,26 +128,36 @@ type SliceHeader struct {
 	hasParsableData bool
 }
 
-func (p *parsedParameters) parseSliceHeader(unit []byte) SliceHeader {
+func (h *sliceHeader) getCounters() nal.Counters {
+	if !h.isKnown {
+		return nal.Counters{}
+	}
+	return nal.Counters{
+		IsKnown: true, IsIDR: h.isIDR, IsReference: h.isReference, FrameNumber: h.frameNumber, MaxFrameNumber: h.maxFrameNumber,
+		OrderCount: h.orderCount, MaxOrderCount: h.maxOrderCount, OrderStep: 2,
+	}
+}
+
+func (p *parsedParameters) parseSliceHeader(unit []byte) sliceHeader {
 	return p.readSliceHeader(newUnitReader(unit, maxHeaderSize), unit)
 }
 
 // readSliceHeader follows H.264 section 7.3.3 to the end of dec_ref_pic_marking.
-func (p *parsedParameters) readSliceHeader(r *bitReader, unit []byte) SliceHeader {
-	header := SliceHeader{firstMacroblock: r.readGolomb(), isFirstSlice: isFirstSlice(unit)}
-	sliceType := r.readGolomb() % sliceTypeCount
-	pps := p.pps[min(r.readGolomb(), maxPPSID)]
+func (p *parsedParameters) readSliceHeader(r *nal.BitReader, unit []byte) sliceHeader {
+	header := sliceHeader{firstMacroblock: r.ReadGolomb(), isFirstSlice: isFirstSlice(unit)}
+	sliceType := r.ReadGolomb() % sliceTypeCount
+	pps := p.pps[min(r.ReadGolomb(), maxPPSID)]
 	if pps == nil || p.sps[pps.spsID] == nil {
-		return SliceHeader{isFirstSlice: header.isFirstSlice}
+		return sliceHeader{isFirstSlice: header.isFirstSlice}
 	}
 	sps := p.sps[pps.spsID]
 	header.sps, header.pps, header.sliceType = sps, pps, sliceType
 	header.isIDR, header.isReference = getUnitType(unit) == codec.NALUTypeIDR, unit[0]&referenceMask != 0
-	if header.readIdentity(r); r.err != nil {
-		return SliceHeader{isFirstSlice: header.isFirstSlice}
+	if header.readIdentity(r); r.Err != nil {
+		return sliceHeader{isFirstSlice: header.isFirstSlice}
 	}
-	if header.IsKnown = true; header.isIDR {
-		r.readBits(2) // no_output_of_prior_pics_flag, long_term_reference_flag
+	if header.isKnown = true; header.isIDR {
+		r.ReadBits(2) // no_output_of_prior_pics_flag, long_term_reference_flag
 	} else if header.referenceCounts = readReferenceLists(r, sps, pps, referenceListCounts[sliceType]); header.isReference {
 		header.readReferenceMarking(r)
 	}
@@ -154,55 +166,55 @@ func (p *parsedParameters) readSliceHeader(r *bitReader, unit []byte) SliceHeade
 	return header
 }
 
-func (h *SliceHeader) readIdentity(r *bitReader) {
-	h.isRepetition = h.sps.SeparateColourPlaneFlag && r.readBits(2) > 0
-	h.frameNumber, h.maxFrameNumber = r.readBits(4+int(h.sps.Log2MaxFrameNumMinus4)), 16<<h.sps.Log2MaxFrameNumMinus4
-	h.isField = !h.sps.FrameMbsOnlyFlag && r.readFlag()
-	if h.isBottomField = h.isField && r.readFlag(); h.isIDR {
-		h.idrID = r.readGolomb()
+func (h *sliceHeader) readIdentity(r *nal.BitReader) {
+	h.isRepetition = h.sps.SeparateColourPlaneFlag && r.ReadBits(2) > 0
+	h.frameNumber, h.maxFrameNumber = r.ReadBits(4+int(h.sps.Log2MaxFrameNumMinus4)), 16<<h.sps.Log2MaxFrameNumMinus4
+	h.isField = !h.sps.FrameMbsOnlyFlag && r.ReadFlag()
+	if h.isBottomField = h.isField && r.ReadFlag(); h.isIDR {
+		h.idrID = r.ReadGolomb()
 	}
 	bottomFieldCount := countFlag(h.pps.hasBottomFieldOrder && !h.isField)
 	if h.sps.PicOrderCntType == 0 {
-		h.orderCount, h.maxOrderCount = r.readBits(4+int(h.sps.Log2MaxPicOrderCntLsbMinus4)), 16<<h.sps.Log2MaxPicOrderCntLsbMinus4
-		r.skipGolombs(bottomFieldCount)
+		h.orderCount, h.maxOrderCount = r.ReadBits(4+int(h.sps.Log2MaxPicOrderCntLsbMinus4)), 16<<h.sps.Log2MaxPicOrderCntLsbMinus4
+		r.SkipGolombs(bottomFieldCount)
 	} else if h.sps.PicOrderCntType == 1 && !h.sps.DeltaPicOrderAlwaysZeroFlag {
-		h.orderCount = r.readGolomb()
-		r.skipGolombs(bottomFieldCount)
+		h.orderCount = r.ReadGolomb()
+		r.SkipGolombs(bottomFieldCount)
 	}
-	h.isRepetition = h.pps.hasRedundantCount && r.readGolomb() > 0 || h.isRepetition
+	h.isRepetition = h.pps.hasRedundantCount && r.ReadGolomb() > 0 || h.isRepetition
 }
 
 // readReferenceLists returns the sizes of a slice's reference lists, and skips their modifications and weights.
-func readReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, listCount int) [2]uint32 {
+func readReferenceLists(r *nal.BitReader, sps *codec.SPS, pps *pictureParameters, listCount int) [2]uint32 {
 	const endOfModifications, highProfile = 3, 100
 	if listCount == 2 {
-		r.readFlag() // direct_spatial_mv_pred_flag
+		r.ReadFlag() // direct_spatial_mv_pred_flag
 	}
 	counts := pps.referenceCounts
-	if listCount > 0 && r.readFlag() {
+	if listCount > 0 && r.ReadFlag() {
 		for list := range listCount {
-			counts[list] = r.readGolomb() + 1
+			counts[list] = r.ReadGolomb() + 1
 		}
 	}
 	for range listCount {
-		for isModified := r.readFlag(); isModified && r.err == nil && r.readGolomb() != endOfModifications; {
-			r.skipGolombs(1)
+		for isModified := r.ReadFlag(); isModified && r.Err == nil && r.ReadGolomb() != endOfModifications; {
+			r.SkipGolombs(1)
 		}
 	}
 	if !pps.hasWeights[listCount] {
 		return counts
 	}
 	hasChroma := sps.ProfileIdc < highProfile || sps.ChromaFormatIdc != 0 && !sps.SeparateColourPlaneFlag
-	if r.skipGolombs(1); hasChroma {
-		r.skipGolombs(1)
+	if r.SkipGolombs(1); hasChroma {
+		r.SkipGolombs(1)
 	}
 	for _, count := range counts[:listCount] {
 		for range min(count, maxReferenceCount) {
-			if r.readFlag() {
-				r.skipGolombs(2)
+			if r.ReadFlag() {
+				r.SkipGolombs(2)
 			}
-			if hasChroma && r.readFlag() {
-				r.skipGolombs(4)
+			if hasChroma && r.ReadFlag() {
+				r.SkipGolombs(4)
 			}
 		}
 	}
@@ -210,18 +222,18 @@ func readReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, li
 }
 
 // readReferenceMarking reads the dec_ref_pic_marking of a picture that is not an IDR picture.
-func (h *SliceHeader) readReferenceMarking(r *bitReader) {
+func (h *sliceHeader) readReferenceMarking(r *nal.BitReader) {
 	argumentCounts := [...]int{1: 1, 2: 1, 3: 2, 4: 1, 6: 1}
-	for isAdaptive := r.readFlag(); isAdaptive; {
-		operation := r.readGolomb()
+	for isAdaptive := r.ReadFlag(); isAdaptive; {
+		operation := r.ReadGolomb()
 		if operation >= uint32(len(argumentCounts)) || operation == 0 {
 			break
 		}
 		h.resetsFrameNumber = h.resetsFrameNumber || operation == resetOperation
 		if operation == releaseOperation {
-			h.releasedDistances = append(h.releasedDistances, r.readGolomb()+1)
+			h.releasedDistances = append(h.releasedDistances, r.ReadGolomb()+1)
 		} else {
-			r.skipGolombs(argumentCounts[operation])
+			r.SkipGolombs(argumentCounts[operation])
 		}
 	}
 }

@@ -1,23 +1,26 @@
 // Package continuity finds the jumps in sequence across which a recording stays decodable: those of a new
 // incarnation within a GOP, and those that omit only positions or pictures that no other refers to.
 //
-// It imports only media and media/h264, and starts no goroutine.
+// It imports only media and its video packages, and starts no goroutine.
 package continuity
 
 import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
-// frame_num wraps and restarts, so it can match by chance after a long gap. It is trusted only across a step
+// frame_num and order counts wrap and restart, so they can match by chance after a long gap. They are trusted only across a step
 // in capture time of up to minStepLimit, or 1.5 times the previous step. See journal/export.md.
 const minStepLimit = 100 * time.Millisecond
 
 // Marker follows the frames of one replay. The zero value has seen none.
 type Marker struct {
-	references   h264.ReferenceTracker
+	// references follows the pictures of codec. It is nil before the first.
+	references   nal.Tracker
+	codec        media.VideoCodec
 	nextSequence media.Sequence
 	// hasOmission is set if SelectFrame has rejected a frame since the previous video frame.
 	hasOmission bool
@@ -36,7 +39,10 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 	if !frame.Track.IsVideo() {
 		return false
 	}
-	isConsecutive, step := m.references.AddPicture(frame.Payload), frame.CaptureTime.Sub(m.captureTime)
+	if m.references == nil || m.codec != frame.VideoCodec() {
+		m.references, m.codec = video.GetSyntax(frame.VideoCodec()).NewTracker(), frame.VideoCodec()
+	}
+	isConsecutive, step := m.references.AddPicture(nal.SplitPayload(frame.Payload)) == nal.ContinuityIntact, frame.CaptureTime.Sub(m.captureTime)
 	if !m.hasJump {
 		isContinuous, m.step = true, step
 	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) && !m.mayOmitIDRPicture(step) {
@@ -58,9 +64,9 @@ func (m *Marker) SelectFrame(frame *media.Frame, end media.Timestamp) bool {
 	return isSelected
 }
 
-// mayOmitIDRPicture reports whether step is long enough for frame_num to have restarted at a missing IDR
-// picture and reached its latest value, which takes as many missing frames.
+// mayOmitIDRPicture reports whether step is long enough for the counters to have restarted at a missing IDR
+// picture and reached their latest values, which takes as many missing frames.
 func (m *Marker) mayOmitIDRPicture(step time.Duration) bool {
-	frameNumber := m.references.FrameNumber()
-	return frameNumber > 0 && m.step > 0 && step > m.step*time.Duration(frameNumber)+m.step/2
+	count := m.references.CountSinceIDR()
+	return count > 0 && m.step > 0 && step > m.step*time.Duration(count)+m.step/2
 }

@@ -97,6 +97,9 @@ func (c CameraEntry) HasVideo() bool {
 	return slices.ContainsFunc(c.Files, func(file File) bool { return file.Track.IsVideo() })
 }
 
+// HasH265 reports whether any file has H.265 video.
+func (m Manifest) HasH265() bool { return slices.ContainsFunc(m.listFiles(), File.IsH265) }
+
 // MayLackEvents reports whether the event track has a gap.
 func (c CameraEntry) MayLackEvents() bool {
 	return slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.Track == media.TrackEvent })
@@ -111,10 +114,12 @@ type Gap struct {
 
 // File describes one file. Its frames are those of Track.
 type File struct {
-	Name   string      `json:"name"`
-	Track  media.Track `json:"track"`
-	Bytes  int64       `json:"bytes"`
-	SHA256 string      `json:"sha256"`
+	Name  string      `json:"name"`
+	Track media.Track `json:"track"`
+	// VideoCodec is that of a file of video. The manifest omits it for H.264.
+	VideoCodec media.VideoCodec `json:"video_codec,omitempty"`
+	Bytes      int64            `json:"bytes"`
+	SHA256     string           `json:"sha256"`
 	// FirstCaptureTime is the capture time of the picture at playback position 0.
 	FirstCaptureTime media.Timestamp `json:"first_capture_time"`
 	LastCaptureTime  media.Timestamp `json:"last_capture_time"`
@@ -131,6 +136,9 @@ type File struct {
 	// IncompleteFrameCount is the number of pictures that are correct only in part, while an intra refresh follows a gap.
 	IncompleteFrameCount int `json:"incomplete_frame_count,omitempty"`
 }
+
+// IsH265 reports whether f has H.265 video.
+func (f File) IsH265() bool { return f.VideoCodec == media.CodecH265 }
 
 func (f *File) addFrame(frame *media.Frame) {
 	if f.FrameCount == 0 {

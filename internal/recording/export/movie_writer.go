@@ -36,8 +36,12 @@ type movieWriter struct {
 
 func newMovieWriter(output io.Writer, first *media.Frame) *movieWriter {
 	m := &movieWriter{output: output, start: first.CaptureTime, origin: first.CaptureTime.Add(first.PresentationOffset)}
+	brand := mp4.BrandAVC1()
+	if m.video.codec = first.VideoCodec(); m.video.codec != media.CodecH264 {
+		brand = mp4.BrandISO2()
+	}
 	m.writeBox(newBox(&mp4.Ftyp{MajorBrand: mp4.BrandISOM(), CompatibleBrands: []mp4.CompatibleBrandElem{
-		{CompatibleBrand: mp4.BrandISOM()}, {CompatibleBrand: mp4.BrandAVC1()}, {CompatibleBrand: mp4.BrandMP41()},
+		{CompatibleBrand: mp4.BrandISOM()}, {CompatibleBrand: brand}, {CompatibleBrand: mp4.BrandMP41()},
 	}}))
 	return m
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/internal/recording/continuity"
 )
 
@@ -23,7 +23,7 @@ type PictureFilter struct {
 	// latestKeyframe equals the sequence of firstKeyframe while leading pictures can follow.
 	latestKeyframe media.Sequence
 	// refresh follows the pictures from firstKeyframe on.
-	refresh h264.RefreshTracker
+	refresh video.RefreshTracker
 }
 
 // AcceptFrame takes the next frame of the series, and reports whether it is an intact picture.
@@ -33,7 +33,7 @@ func (f *PictureFilter) AcceptFrame(frame *media.Frame) bool {
 	if !frame.Track.IsVideo() {
 		return false
 	}
-	if !isContinuous || frame.IsKeyframe() && h264.IsBrokenLink(frame.Payload) {
+	if !isContinuous || frame.IsKeyframe() && video.ParseEntryPoint(frame).IsBrokenLink {
 		f.Restart()
 	}
 	if frame.IsDamaged() {
@@ -47,7 +47,12 @@ func (f *PictureFilter) AcceptFrame(frame *media.Frame) bool {
 	if frame.IsKeyframe() {
 		f.latestKeyframe = frame.Sequence
 	}
-	return f.isDecodable && (f.latestKeyframe != f.firstKeyframe.Sequence || !isLeadingPicture(frame, &f.firstKeyframe))
+	return f.isDecodable && (f.latestKeyframe != f.firstKeyframe.Sequence || !video.RefersBeforeKeyframe(frame, &f.firstKeyframe))
+}
+
+// StartsDecoding reports whether frame, which AcceptFrame has just accepted, is a keyframe that does not follow the accepted picture before it.
+func (f *PictureFilter) StartsDecoding(frame *media.Frame) bool {
+	return frame.Sequence == f.firstKeyframe.Sequence
 }
 
 // Restart reports the current run of undecodable frames, and forgets all references.
@@ -60,13 +65,5 @@ func (f *PictureFilter) Restart() {
 
 func (f *PictureFilter) restartAt(keyframe *media.Frame) {
 	f.Restart()
-	f.isDecodable, f.firstKeyframe, f.refresh = true, *keyframe, h264.RefreshTracker{}
-}
-
-// isLeadingPicture reports whether frame is decoded after keyframe and shown before it. Such a picture
-// of an open GOP refers to the GOP before keyframe. No picture after an IDR picture does.
-func isLeadingPicture(frame, keyframe *media.Frame) bool {
-	return frame.CaptureTime > keyframe.CaptureTime &&
-		frame.CaptureTime.Add(frame.PresentationOffset) < keyframe.CaptureTime.Add(keyframe.PresentationOffset) &&
-		h264.MayNeedPrimer(keyframe.Payload)
+	f.isDecodable, f.firstKeyframe, f.refresh = true, *keyframe, video.RefreshTracker{}
 }

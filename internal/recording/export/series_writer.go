@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 const (
@@ -30,9 +30,10 @@ const (
 type seriesWriter struct {
 	camera *cameraWriter
 	// track is TrackVideo or TrackLowVideo. Only the files of TrackVideo keep the audio that has no picture.
-	track      media.Track
-	filter     PictureFilter
-	parameters parameterSets
+	track  media.Track
+	filter PictureFilter
+	// parameters are those of the latest keyframe that had all kinds.
+	parameters video.ParameterSets
 	// file and movie are nil while no file is open.
 	file  *fileWriter
 	movie *movieWriter
@@ -81,7 +82,7 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 			return false, err
 		}
 	}
-	if frame.IsKeyframe() && !w.parameters.updateFromKeyframe(frame.Payload) {
+	if frame.IsKeyframe() && !w.updateParameters(frame) {
 		frame.Flags |= media.FlagDamaged
 	}
 	if !w.filter.AcceptFrame(frame) {
@@ -101,8 +102,8 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 				return false, err
 			}
 		}
-		needsNewFile, isContinuous := w.needsNewFile(frame), frame.Sequence != w.filter.firstKeyframe.Sequence
-		if isContinuous && needsNewFile || !isContinuous && h264.MayNeedPrimer(frame.Payload) {
+		needsNewFile, isContinuous := w.needsNewFile(frame), !w.filter.StartsDecoding(frame)
+		if isContinuous && needsNewFile || !isContinuous && video.ParseEntryPoint(frame).IsOpen {
 			w.pending = pendingGOP{isContinuous: isContinuous, needsNewFile: needsNewFile}
 			w.pending.addFrame(frame)
 			return true, nil
@@ -116,6 +117,14 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 	return true, w.writeAudioAndPicture(frame)
 }
 
+// updateParameters takes the parameter sets of keyframe, if it has every kind, and reports whether those of its codec are known.
+func (w *seriesWriter) updateParameters(keyframe *media.Frame) bool {
+	if found := readParameterSets(keyframe); found.IsComplete() {
+		w.parameters = found
+	}
+	return w.parameters.IsComplete() && w.parameters.Codec == keyframe.VideoCodec()
+}
+
 func (w *seriesWriter) writeAudioAndPicture(frame *media.Frame) error {
 	if err := w.writeAudioUntil(frame, 0); err != nil {
 		return err
@@ -125,7 +134,7 @@ func (w *seriesWriter) writeAudioAndPicture(frame *media.Frame) error {
 
 func (w *seriesWriter) writePicture(frame *media.Frame) error {
 	w.file.addFrame(frame)
-	if !w.filter.refresh.AddPicture(frame.Payload) {
+	if !w.filter.refresh.AddPicture(frame) {
 		w.file.IncompleteFrameCount++
 	}
 	return w.movie.writePicture(frame, &w.parameters)
@@ -206,7 +215,7 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 		return true
 	}
 	movie, maxGap := w.movie, maxGapInFile
-	if keyframe.Track.IsVideo() && h264.ReadOrientation(keyframe.Payload) != movie.video.orientation {
+	if keyframe.Track.IsVideo() && (keyframe.VideoCodec() != movie.video.codec || video.ParseEntryPoint(keyframe).Orientation != movie.video.orientation) {
 		return true
 	}
 	if len(movie.audio) > 0 {
@@ -246,7 +255,7 @@ func (w *seriesWriter) startFile(first *media.Frame) (err error) {
 	if err := w.finishFile(); err != nil {
 		return err
 	}
-	if w.file, err = w.camera.createFile(File{Track: first.Track, FirstCaptureTime: first.CaptureTime}); err == nil {
+	if w.file, err = w.camera.createFile(File{Track: first.Track, VideoCodec: first.VideoCodec(), FirstCaptureTime: first.CaptureTime}); err == nil {
 		w.movie = newMovieWriter(w.file, first)
 	}
 	return err

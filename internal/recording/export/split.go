@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/video"
 )
 
 // maxPendingBytes bounds the memory of a pendingGOP. It is far more than leading pictures or an intra refresh take.
@@ -16,7 +16,7 @@ type pendingGOP struct {
 	byteCount int
 	// isContinuous is set if the current file has all their references.
 	isContinuous bool
-	// If needsNewFile is false, they start a file only if they need an h264.Primer.
+	// If needsNewFile is false, they start a file only if video.BuildPrimer requires it.
 	needsNewFile bool
 }
 
@@ -27,9 +27,9 @@ func (g *pendingGOP) addFrame(frame *media.Frame) {
 // countOverlapFrames returns the length of the shortest prefix of frames that has every picture which depends on
 // the previous GOP: the leading pictures of an open GOP, and those of an unfinished intra refresh.
 func countOverlapFrames(frames []media.Frame) (count int) {
-	var refresh h264.RefreshTracker
+	var refresh video.RefreshTracker
 	for index := range frames {
-		if isLeadingPicture(&frames[index], &frames[0]) || !refresh.AddPicture(frames[index].Payload) {
+		if video.RefersBeforeKeyframe(&frames[index], &frames[0]) || !refresh.AddPicture(&frames[index]) {
 			count = index + 1
 		}
 	}
@@ -52,14 +52,10 @@ func (w *seriesWriter) finishSplit() error {
 			return err
 		}
 	}
-	w.filter.firstKeyframe, w.filter.refresh = frames[0], h264.RefreshTracker{}
-	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return isLeadingPicture(&frame, &w.filter.firstKeyframe) })
-	var payloads [][]byte
-	for _, frame := range frames {
-		payloads = append(payloads, frame.Payload)
-	}
+	w.filter.firstKeyframe, w.filter.refresh = frames[0], video.RefreshTracker{}
+	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return video.RefersBeforeKeyframe(&frame, &w.filter.firstKeyframe) })
 	// The edit list omits samples only at the start of a file.
-	if primer := h264.BuildPrimer(payloads); needsNewFile || len(primer.Payloads) > 0 {
+	if primer, needsNewDecoder := video.BuildPrimer(frames); needsNewFile || needsNewDecoder {
 		if err := w.startVideoFile(&frames[0]); err != nil {
 			return err
 		}

@@ -9,17 +9,20 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 )
 
 // defaultFrameInterval is the duration of the last sample if no earlier one suggests another.
 const defaultFrameInterval = movieTimescale / 30
 
-// videoTrack is an H.264 track in movieTimescale, with a sample description for each set of parameter
+// videoTrack is a track of one codec in movieTimescale, with a sample description for each set of parameter
 // sets. A gap is one long sample, so the last picture stays on screen.
 type videoTrack struct {
 	sampleTable
-	descriptions []parameterSets
-	orientation  h264.Orientation
+	codec        media.VideoCodec
+	descriptions []video.ParameterSets
+	orientation  nal.Orientation
 	// The first primerCount samples are those of an h264.Primer. Each lasts one tick, and the edit list omits them.
 	primerCount uint32
 	primerPPS   []byte
@@ -44,15 +47,15 @@ func (t *videoTrack) addPrimer(primer h264.Primer, offset time.Duration) {
 }
 
 // writePicture appends the payload of frame unchanged. The first frame must be a keyframe captured at m.start.
-func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets) error {
+func (m *movieWriter) writePicture(frame *media.Frame, parameters *video.ParameterSets) error {
 	t := &m.video
 	syncSample := t.sizes.SampleCount + 1
 	if t.sizes.SampleCount == t.primerCount {
 		// Decoding must start at the primer.
-		t.orientation, syncSample = h264.ReadOrientation(frame.Payload), 1
+		t.orientation, syncSample = video.ParseEntryPoint(frame).Orientation, 1
 	}
 	if frame.IsKeyframe() {
-		index := slices.IndexFunc(t.descriptions, parameters.equals)
+		index := slices.IndexFunc(t.descriptions, parameters.Equals)
 		if index < 0 {
 			index = len(t.descriptions)
 			t.descriptions = append(t.descriptions, *parameters)
@@ -64,6 +67,11 @@ func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets
 		t.syncSamples = append(t.syncSamples, syncSample)
 	}
 	t.addSampleTimes(convertToTicks(frame.CaptureTime.Sub(m.start), movieTimescale), convertToTicks(frame.PresentationOffset, movieTimescale))
+	if len(t.syncSamples) == 1 && video.IsDecodableLeadingPicture(frame) {
+		// Playback starts at the earliest picture.
+		m.origin = min(m.origin, frame.CaptureTime.Add(frame.PresentationOffset))
+		t.firstPresentationTime = min(t.firstPresentationTime, t.lastDecodingTime+convertToTicks(frame.PresentationOffset, movieTimescale))
+	}
 	t.addSamples(frame.Payload)
 	return m.flushIfDue(frame.CaptureTime)
 }
@@ -106,16 +114,16 @@ func (t *videoTrack) finish() finishedTrack {
 	for i, entry := range t.compositionOffsets {
 		t.compositionOffsets[i].SampleOffsetV0 = uint32(entry.SampleOffsetV1 + shift)
 	}
-	if first := &t.descriptions[0]; t.primerCount > 0 && len(first.pps) < maxPPSCount {
-		first.pps = append(slices.Clip(first.pps), t.primerPPS)
+	if pps := &t.descriptions[0].Units[nal.KindPPS]; t.primerCount > 0 && len(*pps) < maxPPSCount {
+		*pps = append(slices.Clip(*pps), t.primerPPS)
 	}
 	var descriptions []box
 	for i := range t.descriptions {
-		descriptions = append(descriptions, t.descriptions[i].buildSampleEntry())
+		descriptions = append(descriptions, buildSampleEntry(&t.descriptions[i]))
 	}
-	width, height := t.descriptions[0].getPictureSize()
+	format := t.descriptions[0].ParseFormat()
 	return finishedTrack{
-		header:      mp4.Tkhd{Matrix: t.orientation.Matrix(), Width: uint32(width) * fixedPointOne, Height: uint32(height) * fixedPointOne},
+		header:      mp4.Tkhd{Matrix: t.orientation.Matrix(), Width: uint32(uint16(format.Width)) * fixedPointOne, Height: uint32(uint16(format.Height)) * fixedPointOne},
 		handler:     "vide",
 		mediaHeader: &mp4.Vmhd{FullBox: mp4.FullBox{Flags: [3]byte{2: 1}}},
 		sampleTable: t.buildBox(descriptions,

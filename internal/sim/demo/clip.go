@@ -12,7 +12,8 @@ import (
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/media/nal"
+	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/internal/sim/plan"
 )
 
@@ -74,13 +75,13 @@ func splitClip(mainVideo, lowVideo []byte) ([]loopedTrack, error) {
 // splitVideo returns the frames of stream, each of which starts with an access unit delimiter.
 func splitVideo(stream []byte, track media.Track) []core.Sample {
 	var accessUnits [][][]byte
-	for _, unit := range h264.SplitAnnexB(stream) {
+	for _, unit := range nal.SplitAnnexB(stream) {
 		if codec.NALUType(unit[0]&0x1f) == codec.NALUTypeAccessUnitDelimiter {
 			accessUnits = append(accessUnits, nil)
 		}
 		accessUnits[len(accessUnits)-1] = append(accessUnits[len(accessUnits)-1], unit)
 	}
-	var normalizer h264.Normalizer
+	var normalizer video.Normalizer
 	frames := make([]core.Sample, len(accessUnits))
 	for index, units := range accessUnits {
 		frames[index].Track = track

@@ -1,4 +1,4 @@
-// Package h264forms makes, with ffmpeg, a short clip in each form in which real encoders send H.264.
+// Package h264forms makes, with ffmpeg, a short clip in each form in which real encoders send H.264 and H.265.
 package h264forms
 
 import (
@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 )
 
@@ -35,7 +36,7 @@ func newForm(name, extension string, parts ...string) Form {
 	return Form{Name: name, Extension: extension, Width: 320, Height: 180, parts: parts}
 }
 
-// Forms lists every form.
+// Forms lists the forms of H.264.
 var Forms = []Form{
 	newForm("baseline", ".mp4", "-profile:v baseline"),
 	newForm("main", ".ts", "-profile:v main"),
@@ -55,17 +56,18 @@ var Forms = []Form{
 	newForm("bounded-pes", ".ts", "-omit_video_pes_length 0"),
 	newForm("audio-mpegts", ".ts", "-map 1:a -c:a aac"),
 	newForm("audio-quicktime", ".mov", "-map 1:a -c:a pcm_s16le"),
+	newForm("annex-b", ".h264", "-bf 3 -x264-params b-adapt=0:b-pyramid=normal"),
 	newForm("fragmented", ".mp4", "-map 1:a -c:a aac -bf 2 -movflags frag_keyframe+empty_moov"),
 }
 
 // Find returns the form with the given name. It panics if there is none.
 func Find(name string) Form {
-	for _, form := range Forms {
+	for _, form := range slices.Concat(Forms, H265Forms) {
 		if form.Name == name {
 			return form
 		}
 	}
-	panic("no H.264 form has the name " + name)
+	panic("no form has the name " + name)
 }
 
 // Generate writes the form's clip into directory, and returns its path for `fieldcam agent --source`.

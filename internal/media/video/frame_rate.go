@@ -1,8 +1,12 @@
-package h264
+package video
 
-import "time"
+import (
+	"time"
 
-// FrameRateTracker finds missing pictures for which frame_num has no gap: non-reference pictures, a multiple of its modulus,
+	"example.com/fieldcam/internal/media/nal"
+)
+
+// FrameRateTracker finds missing pictures that a nal.Tracker cannot: non-reference pictures, a multiple of a counter's modulus,
 // and those before or around an IDR picture. The zero value has seen no picture.
 //
 // A gap in the timestamps may also be a variable frame rate. It is a loss only if the encoder has counted the missing pictures.
@@ -20,7 +24,7 @@ type FrameRateTracker struct {
 }
 
 // AddPicture takes the next picture in decoding order, and reports whether pictures are missing before it.
-func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentationTime time.Duration) (followsLoss bool) {
+func (t *FrameRateTracker) AddPicture(header nal.Counters, decodeTime, presentationTime time.Duration) (followsLoss bool) {
 	interval := decodeTime - t.decodeTime
 	hasGap := t.isConstant && t.frameInterval > 0 && interval > t.frameInterval*3/2
 	if !t.isConstant {
@@ -34,11 +38,11 @@ func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentati
 		t.position += int((presentationTime - t.presentationTime).Round(t.frameInterval) / t.frameInterval)
 	}
 	t.decodeTime, t.presentationTime = decodeTime, presentationTime
-	t.hasNonReferencePicture = t.hasNonReferencePicture || header.IsKnown && !header.isReference
+	t.hasNonReferencePicture = t.hasNonReferencePicture || header.IsKnown && !header.IsReference
 	if hasGap && t.idrInterval > 0 && t.position >= t.idrInterval {
 		t.position %= t.idrInterval
 	}
-	if header.isIDR {
+	if header.IsIDR {
 		followsLoss = hasGap && t.position == 0
 		if t.idrInterval = 0; t.isConstant && !hasGap {
 			t.idrInterval = t.position
@@ -47,8 +51,8 @@ func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentati
 		t.position, t.isConstant, t.idrPresentationTime = 0, true, presentationTime
 		return followsLoss
 	}
-	matchesFrameNumber := t.isConstant && uint32(t.position)%header.maxFrameNumber == header.frameNumber
-	matchesOrderCount := t.isConstant && header.maxOrderCount > 0 && uint32(2*t.position)%header.maxOrderCount == header.orderCount
+	matchesFrameNumber := t.isConstant && header.MaxFrameNumber > 0 && uint32(t.position)%header.MaxFrameNumber == header.FrameNumber
+	matchesOrderCount := t.isConstant && header.MaxOrderCount > 0 && header.OrderStep*uint32(t.position)%header.MaxOrderCount == header.OrderCount
 	t.isVariable = t.isVariable || t.isConstant && !matchesFrameNumber && !matchesOrderCount
 	t.isConstant = matchesFrameNumber || matchesOrderCount
 	// Some encoders advance the order count for a picture that they skip, so frame_num decides if it counts every picture.

@@ -1,10 +1,12 @@
-package h264
+package video
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media/nal"
 )
 
 var (
@@ -36,32 +38,19 @@ func TestNormalizeMakesEveryKeyframeSelfContained(t *testing.T) {
 		{"recovery point", [][]byte{recoveryUnit, deltaSlice}, [][]byte{changedSPS, firstPPS, secondPPS, recoveryUnit, deltaSlice}, true},
 	} {
 		picture := normalizer.Normalize(step.units, true)
-		units, err := SplitLengthPrefixed(picture.Payload, LengthSize)
+		units, err := nal.SplitLengthPrefixed(picture.Payload, nal.LengthSize)
 		require.NoError(t, err)
 		assert.Equal(t, step.expected, units, step.name)
 		assert.Equal(t, step.isKeyframe, picture.IsKeyframe, step.name)
 	}
 }
 
-func TestSplitAnnexBRemovesStartCodesAndPadding(t *testing.T) {
-	assert.Equal(t, [][]byte{delimiter, idrSlice}, SplitAnnexB([]byte{7, 0, 0, 0, 1, 0x09, 0xf0, 0, 0, 1, 0, 0, 0, 1, 0x65, 0x88, 0, 0}))
-}
-
 func FuzzNormalize(f *testing.F) {
 	f.Add([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x06\x06\x01\xc4\x80\x00\x00\x01\x41\x9a"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		picture := new(Normalizer).Normalize(SplitAnnexB(data), true)
-		units, err := SplitLengthPrefixed(picture.Payload, LengthSize)
+		picture := new(Normalizer).Normalize(nal.SplitAnnexB(data), true)
+		units, err := nal.SplitLengthPrefixed(picture.Payload, nal.LengthSize)
 		require.NoError(t, err)
 		require.Equal(t, picture.IsKeyframe, len(units) >= 3)
-	})
-}
-
-func FuzzSplitLengthPrefixed(f *testing.F) {
-	f.Add(joinLengthPrefixed([][]byte{firstSPS, idrSlice}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if units, err := SplitLengthPrefixed(data, LengthSize); err == nil {
-			require.LessOrEqual(t, len(joinLengthPrefixed(units)), len(data))
-		}
 	})
 }

@@ -1,23 +1,20 @@
-// Package h264 converts what encoders send into the payload format of media.TrackVideo, and reads
-// that format. It starts no goroutine and imports no other fieldcam package.
+// Package nal holds what H.264 and H.265 share: the framing of NAL units, their bit fields and SEI messages, and
+// Syntax, the interface to everything in which they differ. It starts no goroutine and imports no other fieldcam package.
 //
 // It splits access units itself because mediacommon refuses those with more than 50 NAL units,
 // which an encoder that fits each slice into one packet exceeds in every large keyframe.
-package h264
+package nal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
-
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // LengthSize is the size of the length before each NAL unit of a frame's payload.
 const LengthSize = 4
 
 var startCode = []byte{0, 0, 1}
-
-func getUnitType(unit []byte) codec.NALUType { return codec.NALUType(unit[0] & 0x1f) }
 
 // SplitAnnexB returns the NAL units of a byte stream. They alias data.
 func SplitAnnexB(data []byte) [][]byte {
@@ -38,14 +35,14 @@ func SplitLengthPrefixed(data []byte, lengthSize int) ([][]byte, error) {
 	var units [][]byte
 	for len(data) > 0 {
 		if len(data) < lengthSize {
-			return nil, fmt.Errorf("split H.264 access unit: %d trailing bytes are shorter than a length", len(data))
+			return nil, fmt.Errorf("split access unit: %d trailing bytes are shorter than a length", len(data))
 		}
 		var size uint64
 		for _, b := range data[:lengthSize] {
 			size = size<<8 | uint64(b)
 		}
 		if data = data[lengthSize:]; size > uint64(len(data)) {
-			return nil, fmt.Errorf("split H.264 access unit: NAL unit size %d exceeds the remaining %d bytes", size, len(data))
+			return nil, fmt.Errorf("split access unit: NAL unit size %d exceeds the remaining %d bytes", size, len(data))
 		}
 		if size > 0 {
 			units = append(units, data[:size])
@@ -64,19 +61,21 @@ func AppendAnnexB(buffer, payload []byte) ([]byte, error) {
 	return buffer, err
 }
 
-// IsSlice reports whether unit starts with a slice header.
-func IsSlice(unit []byte) bool {
-	unitType := getUnitType(unit)
-	return unitType == codec.NALUTypeIDR || unitType == codec.NALUTypeNonIDR || unitType == codec.NALUTypeDataPartitionA
+// SplitPayload returns the NAL units of a frame's payload. A malformed payload has none.
+func SplitPayload(payload []byte) [][]byte {
+	units, _ := SplitLengthPrefixed(payload, LengthSize)
+	return units
 }
 
-// IsBSlice reports whether unit is a bidirectionally predicted slice.
-func IsBSlice(unit []byte) bool {
-	r := newUnitReader(unit, slicePrefixSize)
-	r.skipGolombs(1)
-	return IsSlice(unit) && r.readGolomb()%sliceTypeCount == sliceB
-}
-
-func isParameterSet(unit []byte) bool {
-	return getUnitType(unit) == codec.NALUTypeSPS || getUnitType(unit) == codec.NALUTypePPS
+// JoinLengthPrefixed returns the payload that consists of units.
+func JoinLengthPrefixed(units [][]byte) []byte {
+	size := 0
+	for _, unit := range units {
+		size += LengthSize + len(unit)
+	}
+	payload := make([]byte, 0, size)
+	for _, unit := range units {
+		payload = append(binary.BigEndian.AppendUint32(payload, uint32(len(unit))), unit...)
+	}
+	return payload
 }

@@ -1,4 +1,4 @@
-package h264
+package nal
 
 import "cmp"
 
@@ -6,7 +6,7 @@ import "cmp"
 const quarterTurn = 1 << 14
 
 // Orientation says how a decoded picture is transformed for display. A payload carries it as a display
-// orientation SEI message (H.264 section D.2.27). The zero value leaves the picture as it is.
+// orientation SEI message (H.264 section D.2.27, H.265 section D.3.17). The zero value leaves the picture as it is.
 type Orientation struct {
 	// IsMirrored flips the picture horizontally, before it is rotated.
 	IsMirrored bool
@@ -14,14 +14,14 @@ type Orientation struct {
 	QuarterTurns int
 }
 
-// ReadOrientation returns the orientation of a frame's payload.
-func ReadOrientation(payload []byte) (orientation Orientation) {
-	for r := range findMessages(splitPayload(payload), seiDisplayOrientation) {
-		if isCanceled := r.readFlag(); isCanceled {
+// ReadOrientation returns the orientation of a picture. getMessages is as for FindMessages.
+func ReadOrientation(units [][]byte, getMessages func([]byte) []byte) (orientation Orientation) {
+	for r := range FindMessages(units, getMessages, messageOrientation) {
+		if isCanceled := r.ReadFlag(); isCanceled {
 			continue
 		}
-		horizontalFlip, verticalFlip := r.readBits(1), r.readBits(1)
-		turns := (r.readBits(16)+quarterTurn/2)/quarterTurn + 2*verticalFlip
+		horizontalFlip, verticalFlip := r.ReadBits(1), r.ReadBits(1)
+		turns := (r.ReadBits(16)+quarterTurn/2)/quarterTurn + 2*verticalFlip
 		orientation = Orientation{IsMirrored: horizontalFlip != verticalFlip, QuarterTurns: int(turns % 4)}
 	}
 	return orientation
@@ -52,15 +52,14 @@ func (o Orientation) Matrix() [9]int32 {
 	return matrix
 }
 
-func (o Orientation) buildUnits() [][]byte {
-	// | cancel | horizontal flip | vertical flip | rotation (16 bits) | repetition period of 1 (3 bits) | extension |
-	const bitCount, horizontalFlip, repetitionPeriod = 23, 1 << 21, 0b010 << 1
-	if o == (Orientation{}) {
-		return nil
-	}
-	fields := uint64(o.QuarterTurns*quarterTurn)<<4 | repetitionPeriod
+// BuildUnit returns an SEI unit with o. The codecs differ in the fields after the rotation, which are the low
+// trailerBitCount bits of trailer.
+func (o Orientation) BuildUnit(header []byte, trailer uint64, trailerBitCount int) []byte {
+	// | cancel | horizontal flip | vertical flip | rotation (16 bits) |
+	const bitCount, horizontalFlip = 19, 1 << 17
+	fields := uint64(o.QuarterTurns * quarterTurn)
 	if o.IsMirrored {
 		fields |= horizontalFlip
 	}
-	return [][]byte{buildMessageUnit(seiDisplayOrientation, fields, bitCount)}
+	return BuildMessageUnit(header, messageOrientation, fields<<trailerBitCount|trailer, bitCount+trailerBitCount)
 }
