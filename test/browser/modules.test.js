@@ -5,7 +5,8 @@ import { test } from "node:test";
 import { getDistance, sortByDistance } from "../../web/console/camera-search.js";
 import { raceAddresses } from "../../web/lib/async.js";
 import { parseAudioPacket } from "../../web/player/audio-packet.js";
-import { convertToAnnexB, listPrimerFrames, parseCoding } from "../../web/player/h264.js";
+import { listPrimerFrames, parseCoding } from "../../web/player/h264.js";
+import { convertToAnnexB } from "../../web/player/nal.js";
 import { parseFrame, RecordParser } from "../../web/stream/records.js";
 
 test("distances are great-circle distances", () => {

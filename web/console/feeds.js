@@ -8,6 +8,9 @@
  * @property {number} [liveUntil] Of a live mark: the time on readClock() by which it must be gone, unless a newer picture is drawn.
  */
 
+export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode H.265. Use Chrome, Edge or Safari on a computer with an H.265 decoder, "
+  + "or have the camera's main or low-rate video set to H.264.";
+
 /** @type {Record<string, string>} */
 export const RECORDING_STATE_LABELS = {
   saved: "Saved",
@@ -32,5 +35,5 @@ export function describeSound(audio) {
 
 /** @param {import("../player/player.js").Player} player */
 export function describeDecodingError({ errorMessage }) {
-  return errorMessage && `Cannot decode the video (${errorMessage}). Set the encoder to H.264 Main or High profile, 8-bit 4:2:0.`;
+  return errorMessage && `Cannot decode the video (${errorMessage}). Set the encoder to H.264 Main or High profile or to H.265 Main, 8-bit 4:2:0.`;
 }

@@ -2,7 +2,7 @@ import { readClock } from "../lib/clock.js";
 import { formatCount, formatDuration } from "../lib/format.js";
 import { DecoderBudget, DecoderLoad } from "../player/decoder-load.js";
 import { LivePlayout } from "../player/live-playout.js";
-import { describeDecodingError, describeSound } from "./feeds.js";
+import { describeDecodingError, describeSound, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
 
 /** @import { Frame } from "../stream/records.js" */
 
@@ -36,6 +36,8 @@ export class LiveFeed {
       viewer.setOptions(this.#subscription, { isDecoderLimited: this.#decoderLoad.isLimited });
     };
     this.#subscription = viewer.subscribe(cameraId, (frame) => this.#playout.addFrame(frame));
+    player.onCodecsChange = () => viewer.setOptions(this.#subscription, { codecs: player.codecs });
+    player.onCodecsChange();
   }
 
   /** Whether the node has refused or ended the subscription. */
@@ -58,23 +60,24 @@ export class LiveFeed {
    * @returns {import("./feeds.js").FeedStatus}
    */
   getStatus() {
-    const { isOffline, endReason, gapCount } = this.#subscription;
+    const { isOffline, endReason, gapCount, hasUnsupportedCodec } = this.#subscription;
     const earliestCapture = this.#player.picture?.earliestCapture ?? -Infinity;
     const age = Math.max(0, readClock() - earliestCapture);
     const sound = describeSound(this.#playout.audio);
     const gaps = formatCount(gapCount, "gap");
     if (age <= MAX_LIVE_AGE_MS && !document.hidden) {
-      const detail = `${sound}Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`;
+      const detail = `${hasUnsupportedCodec ? "No H.265 decoder · " : ""}${sound}Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`;
       return { mark: "live", warning: "", detail, liveUntil: earliestCapture + MARK_EXPIRY_AGE_MS };
     }
-    const cause = endReason || describeDecodingError(this.#player) || (isOffline ? "Camera offline" : "");
+    const cause = endReason || describeDecodingError(this.#player) || (isOffline ? "Camera offline" : "")
+      || (hasUnsupportedCodec && !this.#subscription.isOnLowRate ? UNSUPPORTED_CODEC_MESSAGE : "");
     const ageText = age < Infinity ? `Picture is ${formatDuration(age)} old` : "";
     const warning = [cause, ageText].filter(Boolean).join("\n") || "Waiting for video";
     return { mark: isOffline ? "offline" : "degraded", warning, detail: sound + gaps };
   }
 
   close() {
-    this.#player.onPicture = undefined;
+    this.#player.onPicture = this.#player.onCodecsChange = undefined;
     this.#playout.close();
     this.#viewer.unsubscribe(this.#subscription);
   }

@@ -2,7 +2,7 @@ import { getClusterTime, readClock } from "../lib/clock.js";
 import { AudioPlayer } from "../player/audio-player.js";
 import { findEntryIndex, FrameBuffer } from "../stream/frame-buffer.js";
 import { COMMIT_MARGIN_MS, REORDER_MARGIN_MS, ReplayReader } from "../stream/replay-reader.js";
-import { describeDecodingError, describeSound, RECORDING_STATE_LABELS } from "./feeds.js";
+import { describeDecodingError, describeSound, RECORDING_STATE_LABELS, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
 
 /** @import { Frame } from "../stream/records.js" */
 
@@ -15,7 +15,12 @@ const SUBMIT_AHEAD_MS = 600;
 /** A decoder may need this many further frames before it outputs a picture. */
 const REORDER_FRAME_COUNT = 17;
 /** @type {Record<string, string>} */
-const GAP_LABELS = { ...RECORDING_STATE_LABELS, low_rate: "", no_reference: "Earlier frames that this picture needs are missing" };
+const GAP_LABELS = {
+  ...RECORDING_STATE_LABELS,
+  low_rate: "",
+  no_reference: "Earlier frames that this picture needs are missing",
+  unsupported_codec: UNSUPPORTED_CODEC_MESSAGE,
+};
 
 /** A tile's recorded pictures and sound. */
 export class ReplayFeed {
@@ -47,6 +52,8 @@ export class ReplayFeed {
     this.#restartPlayer();
     this.#reader = this.#openReader();
     if (this.#isNearPresent()) this.#subscription = model.viewer.subscribe(cameraId, (frame) => this.#addFrames([frame]));
+    if (this.#subscription) model.viewer.setOptions(this.#subscription, { codecs: player.codecs });
+    player.onCodecsChange = () => this.#followCodecs();
   }
 
   /** @param {boolean} isAudible */
@@ -84,9 +91,20 @@ export class ReplayFeed {
   }
 
   close() {
+    this.#player.onCodecsChange = undefined;
     this.#reader.close();
     this.#audio?.close();
     if (this.#subscription) this.#model.viewer.unsubscribe(this.#subscription);
+  }
+
+  /** Reads the footage again, without the frames that the player cannot decode. */
+  #followCodecs() {
+    if (this.#subscription) this.#model.viewer.setOptions(this.#subscription, { codecs: this.#player.codecs });
+    this.#buffer = new FrameBuffer();
+    this.#videoFrames = [];
+    this.#restartPlayer();
+    this.#reader.close();
+    this.#reader = this.#openReader();
   }
 
   #isNearPresent() {
@@ -98,6 +116,7 @@ export class ReplayFeed {
       cameraId: this.#cameraId,
       position: this.#model.playback.getTime(),
       hasAudio: this.#audio !== undefined,
+      codecs: this.#player.codecs,
       onFrames: (frames) => this.#addFrames(frames),
     });
   }
@@ -113,7 +132,7 @@ export class ReplayFeed {
   /** @param {Frame[]} frames */
   #addFrames(frames) {
     if (this.#subscription && !this.#isNearPresent()) this.#model.viewer.unsubscribe(this.#subscription);
-    for (const frame of frames) this.#buffer.addFrame(frame);
+    for (const frame of frames) if (!frame.coding.isH265 || this.#player.codecs.includes("h265")) this.#buffer.addFrame(frame);
     this.#buffer.dropBefore(this.#model.playback.getTime() - REORDER_MARGIN_MS);
     this.#videoFrames = this.#buffer.listVideoFrames();
     this.#submitVideo();

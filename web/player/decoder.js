@@ -1,10 +1,14 @@
-import { convertToAnnexB, listPrimerFrames } from "./h264.js";
+import { listPrimerFrames } from "./h264.js";
+import { convertToAnnexB } from "./nal.js";
 
 /** @import { Frame, Picture } from "../stream/records.js" */
 /** @typedef {{image: VideoFrame, picture: Picture}} DecodedPicture Its holder must close the image. */
 
 /** Limits the entries of frames for which the decoder never gives a picture. */
 const MAX_PENDING_PICTURES = 4096;
+
+/** The browser has no decoder for a stream of H.265, such as one in Main 10 or above its largest size. */
+export class UnsupportedH265Error extends Error {}
 
 /** A VideoDecoder that recovers at the next keyframe from errors and from being reclaimed. It outputs only intact pictures. */
 export class Decoder {
@@ -14,7 +18,7 @@ export class Decoder {
   /** @type {Map<number, Picture>} By chunk timestamp. B-frames come out in another order. */
   #pendingPictures = new Map();
   #listener;
-  /** Of the keyframe at which decoding started, until the next. B-frames before it are not decoded. */
+  /** Of the keyframe at which decoding started, until the next. The pictures that refer to earlier ones are not decoded. */
   #entryTime = -Infinity;
   /** @type {Frame[]} The start of an open GOP, whose primer depends on the next reference picture. */
   #heldFrames = [];
@@ -22,7 +26,7 @@ export class Decoder {
   #recoveryTime = -Infinity;
   /** The reference pictures that an intra refresh still takes. */
   #recoveryCount = 0;
-  /** @type {import("./h264.js").Orientation | undefined} */
+  /** @type {import("./nal.js").Orientation | undefined} */
   #orientation;
 
   /** @param {{onPicture: (decoded: DecodedPicture) => void, onError: (error: unknown) => void, onDequeue?: () => void}} listener */
@@ -39,14 +43,14 @@ export class Decoder {
   decodeFrame(frame) {
     const { isKeyframe, coding, picture } = frame;
     try {
-      if (!isKeyframe && picture.time < this.#entryTime) return;
-      if (this.#heldFrames.length > 0 && coding.isReference) this.#startDecoding(isKeyframe ? undefined : frame.payload);
+      if (coding.isH265 ? coding.refersBeforeKeyframe && this.#entryTime > -Infinity : !isKeyframe && picture.time < this.#entryTime) return;
+      if (this.#heldFrames.length > 0 && (coding.isReference || isKeyframe)) this.#startDecoding(isKeyframe ? undefined : frame.payload);
       if (isKeyframe) this.#decodeKeyframe(frame);
       else if (this.#heldFrames.length > 0) this.#heldFrames.push(frame);
       else this.#submitFrame(frame, false);
     } catch (error) {
       this.reset();
-      this.#listener.onError(error);
+      this.#reportError(error);
     }
   }
 
@@ -60,12 +64,12 @@ export class Decoder {
 
   /** @param {Frame} frame */
   #decodeKeyframe(frame) {
-    const { codec, isBrokenLink, isIdr, recoveryCount } = frame.coding;
+    const { codec, isBrokenLink, isH265, isIdr, recoveryCount } = frame.coding;
     const isContinuation = !frame.startsRun && !isBrokenLink && codec === this.#codec && this.#decoder?.state === "configured";
-    this.#entryTime = isContinuation || isIdr ? -Infinity : frame.picture.time;
+    this.#entryTime = isContinuation || (isIdr && !isH265) ? -Infinity : frame.picture.time;
     if (isContinuation) return this.#submitFrame(frame, false);
     this.#heldFrames = [frame];
-    if (isIdr || recoveryCount) this.#startDecoding();
+    if (isH265 || isIdr || recoveryCount) this.#startDecoding();
   }
 
   /** @param {Uint8Array} [nextReference] */
@@ -74,8 +78,9 @@ export class Decoder {
     const [{ payload, coding, picture }] = frames;
     if (!coding.codec) return;
     // Hardware decoders differ in how they treat the gaps in frame numbers around a primer.
-    this.#configure(coding.codec, coding.isIdr ? "no-preference" : "prefer-software");
-    const primer = coding.isIdr ? [] : listPrimerFrames(payload, nextReference);
+    const needsPrimer = !coding.isIdr && !coding.isH265;
+    this.#configure(coding.codec, needsPrimer ? "prefer-software" : "no-preference");
+    const primer = needsPrimer ? listPrimerFrames(payload, nextReference) : [];
     primer.forEach((data, index) => this.#submitChunk(data, Math.round(picture.time * 1000) - primer.length + index, index === 0));
     frames.forEach((frame, index) => this.#submitFrame(frame, index === 0));
   }
@@ -90,7 +95,7 @@ export class Decoder {
     const timestamp = Math.round(picture.time * 1000);
     if (isKeyframe || coding.orientation) this.#orientation = coding.orientation;
     if (this.#trackRecovery(frame, isEntry) && !picture.isHidden) this.#addPendingPicture(timestamp, picture);
-    this.#submitChunk(convertToAnnexB(payload), timestamp, coding.isIdr);
+    this.#submitChunk(convertToAnnexB(payload), timestamp, coding.isIdr || (coding.isH265 && isEntry));
   }
 
   /**
@@ -121,10 +126,10 @@ export class Decoder {
   /**
    * @param {Uint8Array} data
    * @param {number} timestamp
-   * @param {boolean | undefined} isIdr
+   * @param {boolean | undefined} isKey
    */
-  #submitChunk(data, timestamp, isIdr) {
-    this.#decoder?.decode(new EncodedVideoChunk({ type: isIdr ? "key" : "delta", timestamp, data }));
+  #submitChunk(data, timestamp, isKey) {
+    this.#decoder?.decode(new EncodedVideoChunk({ type: isKey ? "key" : "delta", timestamp, data }));
   }
 
   /**
@@ -135,11 +140,17 @@ export class Decoder {
     // A working decoder is kept, so that it outputs the frames that it has queued.
     if (this.#decoder?.state !== "configured") {
       this.reset();
-      this.#decoder = new VideoDecoder({ output: (image) => this.#handleOutput(image), error: this.#listener.onError });
+      this.#decoder = new VideoDecoder({ output: (image) => this.#handleOutput(image), error: (error) => this.#reportError(error) });
       this.#decoder.ondequeue = this.#listener.onDequeue ?? null;
     }
     this.#codec = codec;
     this.#decoder.configure({ codec, hardwareAcceleration, optimizeForLatency: true });
+  }
+
+  /** @param {unknown} error */
+  #reportError(error) {
+    const isUnsupportedH265 = error instanceof DOMException && error.name === "NotSupportedError" && this.#codec.startsWith("hev1");
+    this.#listener.onError(isUnsupportedH265 ? new UnsupportedH265Error(this.#codec) : error);
   }
 
   /** @param {VideoFrame} image */

@@ -1,3 +1,5 @@
+import { DECODABLE_CODECS } from "./codecs.js";
+
 /** @import { Frame, Picture } from "../stream/records.js" */
 /** @import { PlayerCommand, PlayerReport } from "./worker.js" */
 
@@ -17,6 +19,10 @@ export class Player {
   errorMessage = "";
   /** @type {((picture: Picture) => void) | undefined} Called after each draw. */
   onPicture;
+  /** The video codecs to request. H.265 is removed when the browser refuses a stream of it. */
+  codecs = DECODABLE_CODECS;
+  /** @type {(() => void) | undefined} Called after codecs has changed. */
+  onCodecsChange;
   #host = workers.reduce((best, other) => (other.playerCount < best.playerCount ? other : best));
   #port;
   /** Tells the reports of the current source from those of earlier ones. */
@@ -33,6 +39,7 @@ export class Player {
     this.#port = port1;
     this.#port.onmessage = (/** @type {MessageEvent<PlayerReport>} */ { data: report }) => {
       if (report.generation !== this.#generation) return;
+      if (report.isH265Unsupported) return this.#removeH265();
       this.errorMessage = report.error ?? "";
       if (!report.picture) return;
       this.picture = report.picture;
@@ -66,6 +73,12 @@ export class Player {
     this.#host.playerCount--;
     this.#sendCommand({ type: "close" });
     this.#port.onmessage = null;
+  }
+
+  #removeH265() {
+    if (!this.codecs.includes("h265")) return;
+    this.codecs = ["h264"];
+    this.onCodecsChange?.();
   }
 
   /**

@@ -1,4 +1,5 @@
 // A worker decodes and draws the feeds of several players, off the page's main thread.
+import { UnsupportedH265Error } from "./decoder.js";
 import { LivePipeline } from "./live-pipeline.js";
 import { Renderer } from "./renderer.js";
 import { ReplayPipeline } from "./replay-pipeline.js";
@@ -8,7 +9,7 @@ import { ReplayPipeline } from "./replay-pipeline.js";
  *   | {type: "frame", frame: import("../stream/records.js").Frame}
  *   | {type: "position", position: number}
  *   | {type: "close"}} PlayerCommand
- * @typedef {{generation: number, picture?: import("../stream/records.js").Picture, error?: string}} PlayerReport
+ * @typedef {{generation: number, picture?: import("../stream/records.js").Picture, error?: string, isH265Unsupported?: boolean}} PlayerReport
  */
 
 self.onmessage = (/** @type {MessageEvent<OffscreenCanvas>} */ { data: canvas, ports: [port] }) => {
@@ -19,7 +20,7 @@ self.onmessage = (/** @type {MessageEvent<OffscreenCanvas>} */ { data: canvas, p
   /** @param {{generation: number, position?: number}} command */
   const startPipeline = ({ generation, position }) => {
     /** @param {unknown} error */
-    const onError = (error) => port.postMessage({ generation, error: String(error) });
+    const onError = (error) => port.postMessage({ generation, error: String(error), isH265Unsupported: error instanceof UnsupportedH265Error });
     renderer.onDrawn = (picture) => port.postMessage({ generation, picture });
     return position === undefined ? new LivePipeline(renderer, onError) : new ReplayPipeline(renderer, onError, position);
   };

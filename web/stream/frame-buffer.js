@@ -21,13 +21,15 @@ function listDecodableRuns(frames) {
   const runs = [];
   let isDecodable = false;
   let hasJump = false;
+  let hasPreviousGOP = false;
   for (const [index, frame] of frames.entries()) {
     hasJump ||= frame.sequence - 1n !== frames[index - 1]?.sequence;
     if (!frame.isVideo) continue;
     /** @type {boolean} */
     const continuesRun = isDecodable && !frame.isDamaged && (!hasJump || frame.isContinuous);
-    if (continuesRun) runs.at(-1)?.push(frame);
-    else if (frame.isKeyframe) runs.push([frame]);
+    if (frame.isKeyframe) hasPreviousGOP = continuesRun && !frame.coding.isBrokenLink;
+    if (!continuesRun && frame.isKeyframe) runs.push([frame]);
+    else if (continuesRun && (hasPreviousGOP || !frame.coding.refersBeforeKeyframe)) runs.at(-1)?.push(frame);
     isDecodable = continuesRun || frame.isKeyframe;
     hasJump = false;
   }

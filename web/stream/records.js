@@ -1,5 +1,6 @@
 // The record framing and frame encoding that the live and replay streams share.
-import { parseCoding } from "../player/h264.js";
+import { parseCoding as parseH264 } from "../player/h264.js";
+import { parseCoding as parseH265 } from "../player/h265.js";
 
 const RECORD_HEADER_SIZE = 5;
 const FRAME_HEADER_SIZE = 42;
@@ -12,6 +13,7 @@ const FLAG_ESTIMATED_TIME = 2;
 const FLAG_PROVISIONAL = 4;
 const FLAG_CONTINUOUS = 16;
 const FLAG_DAMAGED = 32;
+const FLAG_H265 = 64;
 
 /**
  * @typedef {object} Picture What the console shows beside a frame.
@@ -21,7 +23,7 @@ const FLAG_DAMAGED = 32;
  * @property {bigint} run The agent run.
  * @property {boolean} isProvisional
  * @property {boolean} isLowRate
- * @property {import("../player/h264.js").Orientation} [orientation] The decoder sets it.
+ * @property {import("../player/nal.js").Orientation} [orientation] The decoder sets it.
  * @property {boolean} [isHidden] It is decoded only as a reference for other pictures.
  * @property {number} [submittedAt] Of a live frame: when it went to its decoder, on readClock().
  * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
@@ -38,7 +40,7 @@ const FLAG_DAMAGED = 32;
  * @property {boolean} isKeyframe
  * @property {boolean} isContinuous Of a replayed frame: the jump in sequence before it omits nothing that decoding needs.
  * @property {boolean} [startsRun] Pictures are missing before this keyframe.
- * @property {import("../player/h264.js").Coding} coding Empty unless isVideo is set.
+ * @property {import("../player/nal.js").Coding} coding Empty unless isVideo is set.
  * @property {Picture} picture
  * @property {Uint8Array<ArrayBuffer>} payload
  */
@@ -91,7 +93,7 @@ export function parseFrame(body, offset) {
     sequence: header.getBigUint64(6),
     track,
     isVideo,
-    coding: isVideo ? parseCoding(payload) : {},
+    coding: isVideo ? (flags & FLAG_H265 ? parseH265 : parseH264)(payload) : {},
     isDamaged: (flags & FLAG_DAMAGED) !== 0,
     isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
     isContinuous: (flags & FLAG_CONTINUOUS) !== 0,

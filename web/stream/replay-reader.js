@@ -39,11 +39,12 @@ export class ReplayReader {
   #controller = new AbortController();
 
   /** @param {Omit<ReplayTarget, "signal"> & {position: number, hasAudio: boolean}} options */
-  constructor({ cameraId, position, hasAudio, onFrames }) {
+  constructor({ cameraId, position, hasAudio, codecs, onFrames }) {
     const { signal } = this.#controller;
     this.#target = {
       cameraId,
       hasAudio,
+      codecs,
       signal,
       onFrames: (frames) => {
         this.#newestFrameTime = frames.findLast(({ track }) => track === "video")?.picture.time ?? this.#newestFrameTime;
@@ -78,7 +79,7 @@ export class ReplayReader {
     const mayRetry = readClock() >= this.#retryAt;
     this.#gaps = this.#gaps.filter((gap) => gap.end > needed.start);
     // A device can upload footage for a time that read as lost or never captured.
-    const openGaps = this.#gaps.filter((gap) => gap.start < Math.min(start, needed.end) && gap.reason !== "expired");
+    const openGaps = this.#gaps.filter((gap) => gap.start < Math.min(start, needed.end) && !["expired", "unsupported_codec"].includes(gap.reason));
     if (start <= needed.end && (mayRetry || start < committedUntil - RETRY_DELAY_MS)) {
       const end = start + this.#rangeDurationMs;
       await this.#readRange({ start, end });

@@ -9,6 +9,7 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
  * @typedef {object} ReplayTarget
  * @property {number} cameraId
  * @property {boolean} [hasAudio]
+ * @property {string[]} [codecs] The video codecs to accept, if fewer than DECODABLE_CODECS.
  * @property {AbortSignal} [signal]
  * @property {(frames: import("./records.js").Frame[]) => void} onFrames
  */
@@ -28,14 +29,15 @@ export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toStri
  * @param {number} cameraId
  * @param {URLSearchParams} query
  * @param {AbortSignal} [signal]
+ * @param {string[]} [codecs]
  */
-export function requestReplay(cameraId, query, signal) {
-  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs="${DECODABLE_CODECS}"`;
+export function requestReplay(cameraId, query, signal, codecs = DECODABLE_CODECS) {
+  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs="${codecs}"`;
   return sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal, { accept });
 }
 
 /**
- * Reads range from the keyframe at or before its start, with the low rate where the main video is missing.
+ * Reads range from the keyframe at or before its start, with the low rate where the main video is missing or in an unsupported codec.
  * @param {ReplayTarget} target
  * @param {TimeRange} range
  * @returns {Promise<Gap[]>} The gaps of every requested track.
@@ -46,20 +48,24 @@ export async function readReplay(target, range) {
   if (keyframe?.coding.recoveryCount && keyframe.picture.time <= range.start + MAX_PRESENTATION_OFFSET_MS) {
     await readResponse(target, { start: keyframe.picture.time - MAX_PRESENTATION_OFFSET_MS, end: keyframe.picture.time });
   }
+  const withheld = gaps.filter(({ track, reason }) => track === "video" && reason === "unsupported_codec");
+  if (withheld.length > 0) await readResponse(target, { start: withheld[0].start, end: Math.max(...withheld.map(({ end }) => end)) }, true);
   return gaps;
 }
 
 /**
  * @param {ReplayTarget} target
  * @param {TimeRange} range
+ * @param {boolean} [isLowRateOnly]
  */
-async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames }, range) {
+async function readResponse({ cameraId, hasAudio, codecs, signal: targetSignal, onFrames }, range, isLowRateOnly) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const failover = new AbortController();
   const signal = AbortSignal.any([timeout, failover.signal, targetSignal ?? timeout]);
   const query = encodeRange(range);
-  query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
-  const response = await requestReplay(cameraId, query, signal);
+  if (isLowRateOnly) query.set("track", "low_video");
+  else query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
+  const response = await requestReplay(cameraId, query, signal, codecs);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const [address] = getAddresses();
   // Slow storage also pauses a response, so it is abandoned only if its node loses a race with the others.

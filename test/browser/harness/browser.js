@@ -25,7 +25,8 @@ function findProgram(variable, names) {
 }
 
 export function launchFirefox() {
-  return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("FIREFOX", ["firefox-esr", "firefox"]) });
+  const firefoxUserPrefs = { "dom.media.webcodecs.h265.enabled": true };
+  return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("FIREFOX", ["firefox-esr", "firefox"]), firefoxUserPrefs });
 }
 
 /** flags apply to Chromium. */
