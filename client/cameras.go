@@ -115,6 +115,8 @@ type CameraDetail struct {
 	// OwnerNode and ReplicaNode are node IDs, or 0 while the camera has no owner.
 	OwnerNode   int `json:"owner_node"`
 	ReplicaNode int `json:"replica_node"`
+	// StandbyNode is the third member, or 0 if the camera has none.
+	StandbyNode int `json:"standby_node,omitempty"`
 }
 
 // CameraList is one page of cameras.

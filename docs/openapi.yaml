@@ -2248,6 +2248,8 @@ components:
           type: string
         spool_full:
           type: boolean
+        standby_node:
+          type: integer
         state:
           enum:
             - live

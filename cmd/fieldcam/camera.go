@@ -127,8 +127,11 @@ func showCamera(in invocation, id client.CameraID) error {
 		table.addRow("Lost frames:", formatReported(camera.Camera, camera.LostFrames))
 		table.addRow("Refused frames:", formatReported(camera.Camera, camera.RefusedFrames))
 		if camera.OwnerNode != 0 {
-			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d",
-				camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
+			ownership := fmt.Sprintf("epoch %d, owner node %d, replica node %d", camera.Epoch, camera.OwnerNode, camera.ReplicaNode)
+			if camera.StandbyNode != 0 {
+				ownership += fmt.Sprintf(", standby node %d", camera.StandbyNode)
+			}
+			table.addRow("Ownership:", ownership)
 		}
 		if camera.Position != nil {
 			position := fmt.Sprintf("%.6f, %.6f", camera.Position.Latitude, camera.Position.Longitude)

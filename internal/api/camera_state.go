@@ -116,6 +116,7 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 	}
 	if record, exists := s.Ownership.Lookup(camera.ID); exists {
 		detail.Epoch, detail.OwnerNode, detail.ReplicaNode = record.Epoch, int(record.Owner.Node), int(record.Replica.Node)
+		detail.StandbyNode = int(record.Standby.Node)
 	}
 	return detail, nil
 }

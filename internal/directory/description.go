@@ -64,9 +64,8 @@ func (d *Directory) classifyCamera(camera media.CameraID, observed *Observation,
 	case owned.EnrolledSpool == 0 && owned.KeyGeneration > 1 && (status.LastContact != 0 ||
 		!owned.Revision.HasLaterLineageThan(owned.KeyRevision) && d.config.HasKnownFootage(camera)):
 		return client.CameraOffline, true
-	// Without a quorum, a camera that has lost one of its two members stays in contact with the other, but none of its video is shown or saved.
-	case status.Connected && (shared.hasQuorum ||
-		slices.Contains(shared.runningMembers, owned.Owner) && slices.Contains(shared.runningMembers, owned.Replica)):
+	// Without a quorum, a camera that has only one member left stays in contact with it, but none of its video is shown or saved.
+	case status.Connected && (shared.hasQuorum || shared.countRunningMembers(owned) >= 2):
 		return classifyConnected(status), false
 	case observed.IsUnknown:
 		return client.CameraUnknown, false
@@ -74,6 +73,10 @@ func (d *Directory) classifyCamera(camera media.CameraID, observed *Observation,
 		return client.CameraOffline, false
 	}
 	return client.CameraNeverConnected, false
+}
+
+func (c *conditions) countRunningMembers(owned *record.Record) int {
+	return len(slices.DeleteFunc(owned.ListMembers(), func(member mesh.Member) bool { return !slices.Contains(c.runningMembers, member) }))
 }
 
 // classifyConnected tells why a connected camera's main video is missing, if it is.

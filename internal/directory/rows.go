@@ -163,10 +163,10 @@ func (s *rowSet) setRecord(known *row, owned *record.Record) {
 }
 
 func listMembers(owned *record.Record) []mesh.Member {
-	if owned == nil || !owned.IsAssigned() {
+	if owned == nil {
 		return nil
 	}
-	return []mesh.Member{owned.Owner, owned.Replica}
+	return owned.ListMembers()
 }
 
 func setMembership(set map[*row]struct{}, member *row, isMember bool) {
