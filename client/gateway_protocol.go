@@ -35,8 +35,10 @@ type GatewayAssignment struct {
 	Digest string `json:"digest"`
 	// Addresses are the base URLs of the nodes.
 	Addresses []string `json:"addresses,omitempty"`
-	// ClusterKey is the public key to which spools are sealed.
-	ClusterKey []byte `json:"cluster_key,omitempty"`
+	// StreamKey has the cluster's public key and some ingest addresses. Its camera and private key are zero.
+	StreamKey string `json:"stream_key,omitempty"`
+	// HasPeers says that another gateway is online.
+	HasPeers bool `json:"has_peers,omitempty"`
 	// Cameras has every gateway camera whose secret is valid, by ID.
 	Cameras []AssignedCamera `json:"cameras,omitempty"`
 }
@@ -69,12 +71,6 @@ type GatewayClaim struct {
 	IsBacklogOnly bool `json:"backlog_only,omitempty"`
 }
 
-// GatewayGrant is the answer to a GatewayClaim.
-type GatewayGrant struct {
-	// StreamKey has the camera's ingest addresses. Its private key is zero.
-	StreamKey string `json:"stream_key"`
-}
-
 // EnrolGateway is called by a gateway, once. It needs no token.
 func (c *Client) EnrolGateway(ctx context.Context, enrolment GatewayEnrolment) error {
 	return c.sendCommand(ctx, newRepeatableRequest("/gateway/enrolment", enrolment))
@@ -86,8 +82,8 @@ func (c *Client) ReportGateway(ctx context.Context, report GatewayReport) (Gatew
 }
 
 // ClaimCamera is called by a gateway, with its own token.
-func (c *Client) ClaimCamera(ctx context.Context, claim GatewayClaim) (GatewayGrant, error) {
-	return fetchJSON[GatewayGrant](ctx, c, newRepeatableRequest("/gateway/claims", claim))
+func (c *Client) ClaimCamera(ctx context.Context, claim GatewayClaim) error {
+	return c.sendCommand(ctx, newRepeatableRequest("/gateway/claims", claim))
 }
 
 // newRepeatableRequest returns a POST that may reach several nodes.

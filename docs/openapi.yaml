@@ -708,11 +708,7 @@ paths:
               $ref: "#/components/schemas/GatewayClaim"
         required: true
       responses:
-        "200":
-          content:
-            application/json:
-              schema:
-                $ref: "#/components/schemas/GatewayGrant"
+        "204":
           description: Success.
         default:
           $ref: "#/components/responses/Error"
@@ -2682,10 +2678,11 @@ components:
           items:
             $ref: "#/components/schemas/AssignedCamera"
           type: array
-        cluster_key:
-          format: byte
-          type: string
         digest:
+          type: string
+        has_peers:
+          type: boolean
+        stream_key:
           type: string
       required:
         - digest
@@ -2736,13 +2733,6 @@ components:
         - name
         - secret
         - credential_digest
-      type: object
-    GatewayGrant:
-      properties:
-        stream_key:
-          type: string
-      required:
-        - stream_key
       type: object
     GatewayList:
       properties:

@@ -14,7 +14,7 @@ import (
 func init() {
 	rootCommand.AddCommand(newCommandGroup("camera", "Register, list and change cameras; CAMERA is a name or id:NUMBER",
 		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newReissueKeysCommand(),
-		newCameraRevokeCommand(), newCameraApproveDeviceCommand(),
+		newCameraRevokeCommand(), newCameraApproveDeviceCommand(), newCameraSetSourceCommand(),
 		newClientCommand("show CAMERA", "Show a camera's state, backlog and modems", cobra.ExactArgs(1), runOnCamera(showCamera)),
 		newClientCommand("rename CAMERA NAME", "Rename a camera", cobra.ExactArgs(2),
 			runOnCamera(func(in invocation, id client.CameraID) error {
@@ -28,7 +28,7 @@ func init() {
 			cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
 				return in.printConfirmation(in.client.DeleteCameras(in.ctx, ids...), "Deleted cameras: %d.", len(ids))
 			})),
-		newClientCommand("rotate CAMERA...", "Replace stream keys, revoked or not, and print the new ones", cobra.MinimumNArgs(1),
+		newClientCommand("rotate CAMERA...", "Replace stream keys or push URLs, revoked or not, and print the new ones", cobra.MinimumNArgs(1),
 			runOnCameras(rotateKeys)),
 		newClientCommand("approve-footage CAMERA", "Accept what a camera captured while its key was revoked", cobra.ExactArgs(1),
 			runOnCamera(func(in invocation, id client.CameraID) error {
@@ -105,6 +105,7 @@ func formatCameraNotes(camera client.Camera) string {
 	addNote(camera.AwaitingApproval, "refused until approved, because nodes are unreachable")
 	addNote(camera.AwaitingKey, "waiting for its new key")
 	addNote(camera.RateLimitKbps != 0, fmt.Sprintf("upload slowed to %d kbit/s for watched cameras", camera.RateLimitKbps))
+	addNote(camera.SourceDelayUnknown && camera.State == client.CameraLive, "delay not known")
 	addNote(camera.LowRate, "live at low quality")
 	addNote(camera.SourceError != "", "source: "+camera.SourceError)
 	addNote(camera.LowSourceError != "", "low-rate source: "+camera.LowSourceError)
@@ -120,6 +121,7 @@ func showCamera(in invocation, id client.CameraID) error {
 	return in.printResult(camera, func(table textTable) {
 		addCameraRows(table, camera.Camera)
 		table.addRow()
+		addSourceRows(table, camera)
 		table.addRow("Agent version:", camera.AgentVersion)
 		table.addRow("Upload policy:", cmp.Or(camera.UploadPolicy, "continuous"))
 		table.addRow("Last video:", formatTimestamp(camera.LastVideo))

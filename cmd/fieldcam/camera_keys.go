@@ -15,9 +15,18 @@ import (
 )
 
 func newCameraAddCommand() *cobra.Command {
-	var group string
-	const summary = "Register cameras and print their stream keys"
+	var (
+		group  string
+		isPush bool
+		source client.SourceUpdate
+	)
+	const summary = "Register cameras and print their stream keys or push URLs"
 	command := newClientCommand("add NAME...", summary, cobra.MinimumNArgs(1), func(in invocation) error {
+		if isPush || in.Flags().Changed("pull") {
+			return addGatewayCameras(in, group, source)
+		} else if source != (client.SourceUpdate{}) {
+			return errors.New("--position and --source-delay need --push or --pull")
+		}
 		var cameras []client.NewCamera
 		for _, name := range in.arguments {
 			cameras = append(cameras, client.NewCamera{Name: name, Group: group})
@@ -25,8 +34,13 @@ func newCameraAddCommand() *cobra.Command {
 		keys, err := in.client.AddCameras(in.ctx, cameras...)
 		return errors.Join(printStreamKeys(in, keys), err)
 	})
-	command.Example = `  fieldcam camera add "Unit 214" --group patrol > unit-214.key`
+	command.Example = `  fieldcam camera add "Unit 214" --group patrol > unit-214.key
+  fieldcam camera add "Drone 2" --push
+  fieldcam camera add "5th and Main" --pull rtsp://user:password@10.1.2.3/stream --position 39.7392,-104.9903`
 	command.Flags().StringVar(&group, "group", "default", "camera `group`")
+	command.Flags().BoolVar(&isPush, "push", false, "the camera has no agent, and pushes to a gateway over RTMPS, RTMP, SRT or WHIP")
+	addSourceFlags(command, &source)
+	command.MarkFlagsMutuallyExclusive("push", "pull")
 	return command
 }
 
@@ -54,6 +68,8 @@ func printStreamKeys(in invocation, keys []client.CameraKey) error {
 		return in.printJSON(keys)
 	case len(keys) > 1:
 		return writeKeysCSV(in.OutOrStdout(), keys, true)
+	case keys[0].StreamKey == "":
+		return printPushURLs(in, keys[0])
 	}
 	in.PrintErrf("Stream key of %s (id:%d, group %s). It is not shown again.\n", keys[0].Name, keys[0].ID, keys[0].Group)
 	_, err := fmt.Fprintln(in.OutOrStdout(), keys[0].StreamKey)
@@ -66,7 +82,7 @@ func writeKeysCSV(output io.Writer, keys []client.CameraKey, hasHeader bool) err
 		records = append(records, []string{"id", "name", "group", "stream_key"})
 	}
 	for _, key := range keys {
-		records = append(records, []string{fmt.Sprint(key.ID), key.Name, key.Group, key.StreamKey})
+		records = append(records, []string{fmt.Sprint(key.ID), key.Name, key.Group, key.StreamKey + joinPushURLs(key.PushURLs, " ")})
 	}
 	return csv.NewWriter(output).WriteAll(records)
 }

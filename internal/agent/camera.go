@@ -118,7 +118,11 @@ func (c *camera) buildCoreConfig() core.Config {
 				c.refusalCount = 0
 				c.logEpochFileError(c.epochFile.writeEpoch(session.Epoch))
 			},
-			OnRefusal: func(media.Instant, error) { c.refusalCount++ },
+			OnRefusal: func(media.Instant, error) {
+				if c.refusalCount++; c.loop.onRefusal != nil {
+					c.loop.onRefusal()
+				}
+			},
 		},
 		StartDiskJob: c.startDiskJob,
 	}

@@ -30,6 +30,8 @@ type eventLoop struct {
 	budget          *spool.Budget
 	cameras         []*camera
 	schedulingDelay schedulingDelay
+	// onRefusal is HostedConfig.OnRefusal.
+	onRefusal func()
 	// err ends the loop.
 	err error
 }
@@ -77,7 +79,9 @@ func (l *eventLoop) processEvents(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			for _, c := range l.cameras {
-				c.logger.Info("stopping; unacknowledged frames stay in the spool", "frames", c.core.PendingFrames())
+				if count := c.core.PendingFrames(); count > 0 || l.onRefusal == nil {
+					c.logger.Info("stopping; unacknowledged frames stay in the spool", "frames", count)
+				}
 			}
 			return nil
 		case event = <-l.events:

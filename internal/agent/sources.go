@@ -99,8 +99,15 @@ func (c *camera) startSources(ctx context.Context) {
 	}
 }
 
-// runSource captures the pictures of a source as videoTrack. previousStates has the final track states of its predecessor.
 func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, previousStates [media.TrackCount]trackState) {
+	if err := c.readSource(ctx, settings, videoTrack, previousStates); ctx.Err() == nil {
+		info, statError := os.Stat(settings.Location)
+		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err, statError == nil && info.Mode().IsRegular()) })
+	}
+}
+
+// readSource captures the pictures of a source as videoTrack. previousStates has the final track states of its predecessor.
+func (c *camera) readSource(ctx context.Context, settings source.Config, videoTrack media.Track, previousStates [media.TrackCount]trackState) error {
 	settings.Stdin, settings.Now = c.loop.config.Stdin, readClock
 	isDiskWorking := true
 	settings.Emit = func(frame source.Frame) error {
@@ -120,16 +127,18 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 		return nil
 	}
 	settings.OnDiscard = func() { c.loop.postEvent(ctx, func(media.Instant) { c.core.CountDiscardedFrame(videoTrack) }) }
-	settings.OnError = func(err error) { c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) }) }
+	onError := settings.OnError
+	settings.OnError = func(err error) {
+		if c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) }); onError != nil {
+			onError(err)
+		}
+	}
 	if !settings.NoAudio {
 		settings.OnAudioError = func(err error) {
 			c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(media.TrackAudio, err) })
 		}
 	}
-	if err := source.Run(ctx, settings); ctx.Err() == nil {
-		info, statError := os.Stat(settings.Location)
-		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err, statError == nil && info.Mode().IsRegular()) })
-	}
+	return source.Run(ctx, settings)
 }
 
 // waitForSpoolQueue waits until frame fits into the spool's memory, and reports whether it did before a timeout.

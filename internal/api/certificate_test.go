@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/tlsfiles"
 )
 
 func newCertificatePEM(t *testing.T, host string) (certificate, key []byte) {
@@ -46,7 +47,7 @@ func TestCertificateIsReplacedOnceBothFilesMatch(t *testing.T) {
 		require.NoError(t, err)
 		getHostAfterWrite := func(path string, content []byte) string {
 			require.NoError(t, os.WriteFile(path, content, 0o600))
-			time.Sleep(certificateCheckInterval)
+			time.Sleep(tlsfiles.CheckInterval)
 			served, err := tlsConfig.GetCertificate(nil)
 			require.NoError(t, err)
 			return served.Leaf.DNSNames[0]

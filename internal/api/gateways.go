@@ -71,6 +71,6 @@ func (s *Server) reportGateway(c *call, report client.GatewayReport) (client.Gat
 	return s.Gateways.HandleReport(c.ctx, c.gateway, report)
 }
 
-func (s *Server) claimCamera(c *call, claim client.GatewayClaim) (client.GatewayGrant, error) {
-	return s.Gateways.GrantClaim(c.ctx, c.gateway, claim)
+func (s *Server) claimCamera(c *call, claim client.GatewayClaim) (noContent, error) {
+	return noContent{}, s.Gateways.GrantClaim(c.ctx, c.gateway, claim)
 }

@@ -21,6 +21,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/preauth"
+	"example.com/fieldcam/internal/tlsfiles"
 )
 
 const (
@@ -127,11 +128,11 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 	// Small first records would split a viewer's first keyframe into many writes.
 	tlsConfig := &tls.Config{GetCertificate: config.DefaultCertificate, DynamicRecordSizingDisabled: true}
 	if settings.TLSCertificateFile != "" {
-		files, err := openCertificateFiles(settings.TLSCertificateFile, settings.TLSKeyFile, config.Logger)
+		files, err := tlsfiles.Open("api.", settings.TLSCertificateFile, settings.TLSKeyFile, config.Logger)
 		if err != nil {
 			return nil, err
 		}
-		tlsConfig.GetCertificate = files.getCertificate
+		tlsConfig.GetCertificate = files.GetCertificate
 	}
 	return tlsConfig, nil
 }

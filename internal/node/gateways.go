@@ -13,7 +13,6 @@ func (n *node) buildGateways() *registry.Service {
 		Index:         n.index,
 		ListAddresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
 		AuthorityPEM:  n.cluster.GetAuthorityPEM(),
-		ClusterKey:    n.getClusterKey().Public(),
 		SigningKey:    n.cluster.Secrets().SignInKey,
 		Now:           n.readClusterTime,
 		Logger:        n.logger,

@@ -7,14 +7,10 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// GrantClaim lets a gateway send the camera's frames. It fails with record.ErrUnendedEpoch while an earlier epoch may accept
-// those of another gateway, even if the record now names this one. The gateway must then send nothing.
+// GrantClaim lets a gateway send the camera's frames.
 func (s *Service) GrantClaim(ctx context.Context, camera media.CameraID, claim record.Claim) error {
 	now, _ := s.config.Mesh.ClusterTime()
-	pending, err := s.applyEdit(ctx, claim.NewEdit(now), camera)
-	if edited, exists := s.Lookup(camera); len(pending) > 0 && exists && edited.MayServeFormerHolder() {
-		return record.ErrUnendedEpoch
-	}
+	_, err := s.applyEdit(ctx, claim.NewEdit(now), camera)
 	return err
 }
 

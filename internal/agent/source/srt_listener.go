@@ -12,15 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ForbidSharedPort is an srt.Config.ListenerControl. gosrt sets SO_REUSEADDR, with which a second listener could bind the port and
+// record the first one's encoder.
+func ForbidSharedPort(_, _ string, socket syscall.RawConn) error {
+	return controlSocket(socket, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0)
+	})
+}
+
 // acceptSRT reads from one caller at a time that has the configured passphrase and stream ID.
 func acceptSRT(ctx context.Context, policy listenPolicy, config srt.Config, s *stream) error {
 	guard := socketGuard{policy: policy}
 	defer guard.close()
 	config.ListenerControl = func(network, address string, socket syscall.RawConn) error {
-		// gosrt sets SO_REUSEADDR, with which a second camera could bind the port and record this one's encoder.
-		return errors.Join(guard.guardSocket(network, address, socket), controlSocket(socket, func(descriptor int) error {
-			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0)
-		}))
+		return errors.Join(guard.guardSocket(network, address, socket), ForbidSharedPort(network, address, socket))
 	}
 	hook := newSRTCloseHook()
 	config.Logger = hook

@@ -49,6 +49,10 @@ func (s *Service) HandleReport(ctx context.Context, gateway Gateway, report clie
 	if assignment.Digest = hex.EncodeToString(digest.Sum(nil)); assignment.Digest == report.AssignmentDigest {
 		return client.GatewayAssignment{Digest: assignment.Digest}, nil
 	}
+	// The digest leaves out the ingest addresses, which differ between nodes. Each session learns the current ones.
+	key := s.config.Fleet.NewStreamKey(0)
+	key.Private = wire.PrivateKey{}
+	assignment.StreamKey = key.Encode()
 	for index, camera := range assignment.Cameras {
 		if camera.Kind == string(fleet.SourcePush) {
 			assignment.Cameras[index].SRTPassphrase = s.derivePassphrase(wire.PublicKey(camera.SecretDigest))
@@ -58,7 +62,8 @@ func (s *Service) HandleReport(ctx context.Context, gateway Gateway, report clie
 }
 
 func (s *Service) buildAssignment(gateway record.GatewayID, plan pullPlan) client.GatewayAssignment {
-	assignment := client.GatewayAssignment{Addresses: s.config.ListAddresses(), ClusterKey: s.config.ClusterKey[:]}
+	assignment := client.GatewayAssignment{Addresses: s.config.ListAddresses()}
+	assignment.HasPeers = slices.ContainsFunc(plan.online, func(other onlineGateway) bool { return other.id != gateway })
 	for _, camera := range s.config.Fleet.ListGatewayCameras() {
 		owned, exists := s.config.Ownership.Lookup(camera.ID)
 		if !exists || owned.Revoked || owned.PublicKey == wire.NoSecretDigest {
@@ -70,7 +75,7 @@ func (s *Service) buildAssignment(gateway record.GatewayID, plan pullPlan) clien
 			assigned.SourceDelay = source.Delay.Duration().String()
 		}
 		if source.Kind == fleet.SourcePull {
-			if shouldPull, hasOtherHolder := plan.decidePull(camera.ID, owned.GetDelegation().Holder.Gateway, gateway); shouldPull {
+			if shouldPull, hasOtherHolder := plan.decidePull(camera.ID, source.URL, owned.GetDelegation().Holder.Gateway, gateway); shouldPull {
 				assigned.URL, assigned.HasOtherHolder = source.URL, hasOtherHolder
 			}
 		}
@@ -119,29 +124,24 @@ func (s *Service) BuildPushURLs(secret wire.PushSecret) (*client.PushURLs, error
 
 // GrantClaim authorizes gateway's key for one gateway camera. The error is apierror.Forbidden for a secret that is not valid,
 // and apierror.Conflict for a renewal that another gateway has overtaken. Other errors are temporary.
-func (s *Service) GrantClaim(ctx context.Context, gateway Gateway, claim client.GatewayClaim) (client.GatewayGrant, error) {
+func (s *Service) GrantClaim(ctx context.Context, gateway Gateway, claim client.GatewayClaim) error {
 	if size := len(wire.PublicKey{}); len(claim.SecretDigest) != size || len(claim.PublicKey) != size || claim.Spool == 0 {
-		return client.GatewayGrant{}, apierror.Errorf(apierror.Invalid, "expected a spool, and %d bytes in secret_digest and in public_key", size)
+		return apierror.Errorf(apierror.Invalid, "expected a spool, and %d bytes in secret_digest and in public_key", size)
 	}
 	if s.config.Fleet.GetCamera(claim.Camera) == nil {
 		if err := s.config.Store.Sync(ctx); err != nil {
-			return client.GatewayGrant{}, err
+			return err
 		}
 	}
 	if camera := s.config.Fleet.GetCamera(claim.Camera); camera == nil || camera.Source == nil {
-		return client.GatewayGrant{}, apierror.Errorf(apierror.Forbidden, "camera %d is not a gateway camera", claim.Camera)
+		return apierror.Errorf(apierror.Forbidden, "camera %d is not a gateway camera", claim.Camera)
 	}
 	err := s.config.Ownership.GrantClaim(WithAuthority(ctx, gateway), claim.Camera, record.Claim{
 		Delegate:     record.Delegate{Gateway: gateway.ID, GatewayName: gateway.Name, PublicKey: wire.PublicKey(claim.PublicKey)},
 		SecretDigest: wire.PublicKey(claim.SecretDigest), Spool: media.SpoolID(claim.Spool),
 		IsRenewal: claim.IsRenewal, IsBacklogOnly: claim.IsBacklogOnly,
 	})
-	if err != nil {
-		return client.GatewayGrant{}, classifyClaimError(claim.Camera, err)
-	}
-	key := s.config.Fleet.NewStreamKey(claim.Camera)
-	key.Private = wire.PrivateKey{}
-	return client.GatewayGrant{StreamKey: key.Encode()}, nil
+	return classifyClaimError(claim.Camera, err)
 }
 
 func classifyClaimError(camera media.CameraID, err error) error {

@@ -3,6 +3,8 @@ package registry
 import (
 	"cmp"
 	"encoding/binary"
+	"net/netip"
+	"net/url"
 	"slices"
 	"time"
 
@@ -22,15 +24,33 @@ type pullPlan struct {
 }
 
 type onlineGateway struct {
-	id      record.GatewayID
-	uptime  time.Duration
-	refused map[media.CameraID]bool
+	id       record.GatewayID
+	uptime   time.Duration
+	refused  map[media.CameraID]bool
+	networks []netip.Prefix
+}
+
+// mayPull reports whether the gateway can be expected to reach camera. address is invalid for a host name.
+func (g onlineGateway) mayPull(camera media.CameraID, address netip.Addr) bool {
+	return !g.refused[camera] && slices.ContainsFunc(g.networks, func(network netip.Prefix) bool { return !address.IsValid() || network.Contains(address) })
+}
+
+// parseHostAddress returns the zero address unless the host of a pull URL is an IP address.
+func parseHostAddress(text string) (address netip.Addr) {
+	if location, err := url.Parse(text); err == nil {
+		address, _ = netip.ParseAddr(location.Hostname())
+	}
+	return address.Unmap()
 }
 
 func newPullPlan(presences map[record.GatewayID]presence) (plan pullPlan) {
 	for id, known := range presences {
 		if known.isOnline() {
-			gateway := onlineGateway{id, known.Uptime, map[media.CameraID]bool{}}
+			gateway := onlineGateway{id: id, uptime: known.Uptime, refused: map[media.CameraID]bool{}}
+			for _, text := range known.Report.PullNetworks {
+				network, _ := netip.ParsePrefix(text) // An invalid prefix contains no address.
+				gateway.networks = append(gateway.networks, network)
+			}
 			for _, camera := range known.Report.RefusedCameras {
 				gateway.refused[camera] = true
 			}
@@ -50,7 +70,7 @@ func computeRank(camera media.CameraID, gateway record.GatewayID) uint64 {
 
 // decidePull reports whether asker pulls camera, and whether another gateway that is online holds it. A holder goes on
 // pulling while its successor connects.
-func (p pullPlan) decidePull(camera media.CameraID, holder, asker record.GatewayID) (shouldPull, hasOtherHolder bool) {
+func (p pullPlan) decidePull(camera media.CameraID, pullURL string, holder, asker record.GatewayID) (shouldPull, hasOtherHolder bool) {
 	ranked := slices.SortedFunc(slices.Values(p.online), func(a, b onlineGateway) int {
 		return cmp.Compare(computeRank(camera, b.id), computeRank(camera, a.id))
 	})
@@ -66,10 +86,11 @@ func (p pullPlan) decidePull(camera media.CameraID, holder, asker record.Gateway
 	case holderIndex < 0 && holder != 0 && ranked[askerIndex].uptime < offlineTimeout:
 		return false, false // After an outage of the nodes, the holder may be about to report too.
 	}
-	isHolderWorking := holderIndex >= 0 && !ranked[holderIndex].refused[camera]
+	address := parseHostAddress(pullURL)
+	isHolderWorking := holderIndex >= 0 && ranked[holderIndex].mayPull(camera, address)
 	minUptime := returnDelay + time.Duration(computeRank(camera, 0)%uint64(returnDelay))
 	preferred := slices.IndexFunc(ranked, func(gateway onlineGateway) bool {
-		return !gateway.refused[camera] && (!isHolderWorking || gateway.id == holder || gateway.uptime >= minUptime)
+		return gateway.mayPull(camera, address) && (!isHolderWorking || gateway.id == holder || gateway.uptime >= minUptime)
 	})
 	if preferred < 0 && holderIndex < 0 { // Some gateway must report the camera's error.
 		preferred = 0

@@ -69,7 +69,6 @@ type Config struct {
 	// ListAddresses returns the base URLs of the nodes' API.
 	ListAddresses func() []string
 	AuthorityPEM  []byte
-	ClusterKey    wire.PublicKey
 	// SigningKey derives the SRT passphrases. It is the same on every node.
 	SigningKey []byte
 	Now        func() media.Timestamp
@@ -145,7 +144,7 @@ func (s *Service) EnrolGateway(ctx context.Context, enrolment client.GatewayEnro
 			return errUnknownGateway
 		}
 		if isNew = gateway.CredentialDigest == nil; !isNew && subtle.ConstantTimeCompare(gateway.CredentialDigest, enrolment.CredentialDigest) == 0 {
-			return apierror.Errorf(apierror.Conflict, `another process has used the token of gateway %q; run "fieldcam gateway add" for each host`, gateway.Name)
+			return apierror.Errorf(apierror.Conflict, `another process has used the token of gateway %q`, gateway.Name)
 		}
 		gateway.CredentialDigest = enrolment.CredentialDigest
 		return nil

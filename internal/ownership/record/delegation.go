@@ -2,6 +2,7 @@ package record
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -62,17 +63,18 @@ func (r *Record) GetDelegation() Delegation {
 	return *r.Delegation
 }
 
-// GetSessionKey returns the key whose session may send live frames.
+// GetSessionKey returns the key whose session may send live frames. While another epoch may serve a former holder, no gateway's does,
+// so that at most one epoch gets frames.
 func (r *Record) GetSessionKey() wire.PublicKey {
-	if holder := r.GetDelegation().Holder; holder.Gateway != 0 {
+	if holder := r.GetDelegation().Holder; holder.Gateway != 0 && !r.mayServeFormerHolder() {
 		return holder.PublicKey
 	}
 	return r.PublicKey
 }
 
-// MayServeFormerHolder reports whether an epoch from before the latest move between gateways may still be running.
-func (r *Record) MayServeFormerHolder() bool {
-	return len(r.Unsealed) > 0 && r.Unsealed[0].Epoch < r.GetDelegation().MovedAt
+// mayServeFormerHolder reports whether an epoch from before the latest move between gateways may still be running.
+func (r *Record) mayServeFormerHolder() bool {
+	return slices.ContainsFunc(r.Unsealed, func(unsealed Configuration) bool { return unsealed.Epoch < r.GetDelegation().MovedAt })
 }
 
 // NewEdit returns the Edit that grants claim at cluster time now.
@@ -93,7 +95,7 @@ func (claim Claim) NewEdit(now media.Timestamp) Edit {
 			return false, ErrUnendedEpoch
 		case !hasOtherHolder || !claim.IsBacklogOnly:
 			if hasOtherHolder {
-				next.MovedAt = r.Epoch + 1
+				next.MovedAt = r.GetEndEpoch()
 			}
 			if next.Holder = claim.Delegate; next.Uploader.Gateway == claim.Gateway {
 				next.Uploader, next.UploaderSince = Delegate{}, 0
@@ -108,7 +110,7 @@ func (claim Claim) NewEdit(now media.Timestamp) Edit {
 			next.Uploader, next.UploaderSince, r.HasReplacedSpool = claim.Delegate, now, true
 		}
 		r.Delegation = &next
-		r.Epoch++
+		r.Renew()
 		return true, nil
 	}
 }
@@ -123,7 +125,7 @@ func WithdrawGateway(gateway GatewayID) Edit {
 			r.clearMembers()
 		case next.Uploader.Gateway:
 			r.Delegation = &Delegation{Holder: next.Holder, MovedAt: next.MovedAt}
-			r.Epoch++
+			r.Renew()
 		default:
 			return false, nil
 		}
