@@ -100,7 +100,10 @@ var routeCases = []struct {
 	{"GET /api/v1/gateways", "", administrator, 200, 200},
 	{"POST /api/v1/gateways", ` {"name":"target"}`, administrator, 200, 403},
 	{"DELETE /api/v1/gateways/{gateway}", "", administrator, 200, 403},
+	{"POST /api/v1/caller-links", " {}", viewer, 409, 409},
+	{"POST /api/v1/cameras/{id}/end-link", "", viewer, 409, 404},
 	// No account may call the routes of gateways.
+	{"POST /api/v1/gateway/phone-requests", " {}", anonymous, 401, 401},
 	{"POST /api/v1/gateway/enrolment", ` {"name":"target","secret":"a","credential_digest":"` + strings.Repeat("A", 43) + `="}`, anonymous, 401, 401},
 	{"POST /api/v1/gateway/reports", " {}", anonymous, 401, 401},
 	{"POST /api/v1/gateway/claims", " {}", anonymous, 401, 401},
