@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// replacementDelay is how long a failed member stays while the other two serve, so that a stall costs a promise and no commit.
+	replacementDelay = 2 * time.Second
 	// shrinkDelay is the extra time for which an unwatched camera keeps a lost member that no node can replace. The loss of a site
 	// affects every camera, and a short one then costs most of them no commit.
 	shrinkDelay = 10 * time.Second
@@ -67,16 +69,11 @@ func (c *Coordinator) getAbandonTime(camera *cameraState) media.Instant {
 // getReplacementTime returns the time from which an owner that has a working partner replaces the third member, or media.Never.
 // A member that other nodes reach stays.
 func (c *Coordinator) getReplacementTime(current record.Configuration) media.Instant {
-	for _, member := range current.ListMembers() {
-		switch node := c.view.Node(member.Node); {
-		case c.getFailureTime(member, 0) == media.Never:
-		case node == nil:
-			return c.now
-		default:
-			return node.GetReplacementTime()
-		}
+	failedAt := c.listFailureTimes(current.ListMembers(), 0)[0]
+	if failedAt == media.Never {
+		return media.Never
 	}
-	return media.Never
+	return failedAt.Add(replacementDelay)
 }
 
 // planReplacement returns the configuration with which an owner replaces a lost member or a reservation that is nearly used up. The
