@@ -31,7 +31,9 @@ type Gateway struct {
 	// PublicHost is the DNS name or IP address in push URLs, which all gateways share.
 	PublicHost string `yaml:"public_host"`
 	// PublicURL is the base URL of HTTPSListen, if that is not PublicHost with its port.
-	PublicURL          string `yaml:"public_url"`
+	PublicURL string `yaml:"public_url"`
+	// Agency is who sees and records a caller's video, as the caller's page says. The default is PublicHost.
+	Agency             string `yaml:"agency"`
 	TLSCertificateFile string `yaml:"tls_certificate_file"`
 	TLSKeyFile         string `yaml:"tls_key_file"`
 
@@ -117,6 +119,7 @@ func (d *decoder) completeGatewayListeners(g *Gateway) {
 	if g.PublicHost = cmp.Or(g.PublicHost, hostName); !isHost(g.PublicHost) || isWildcard(g.PublicHost) {
 		d.reportProblem("public_host", "%q is not a host; write the DNS name that encoders use, with no port or scheme", g.PublicHost)
 	}
+	g.Agency = cmp.Or(g.Agency, g.PublicHost)
 	if g.PublicURL = strings.TrimSuffix(g.PublicURL, "/"); g.PublicURL != "" && !isBaseURL(g.PublicURL) {
 		d.reportProblem("public_url", "%q is not a base URL; write it with no path, such as https://ingest.example.org", g.PublicURL)
 	}
