@@ -125,7 +125,7 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 	if len(l.runQueue) > 0 {
 		overrunCount++
 	}
-	l.workerLimit.updateLimit(now, readProcessCPUTime)
+	l.workerLimit.updateLimit(now, ReadProcessCPUTime)
 	for overrunCount > 0 && l.startWorker(ctx) {
 		overrunCount--
 	}

@@ -28,7 +28,8 @@ func (w *workerLimit) updateLimit(now media.Instant, readCPUTime func() time.Dur
 	}
 }
 
-func readProcessCPUTime() time.Duration {
+// ReadProcessCPUTime returns the user and system time of this process.
+func ReadProcessCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -109,7 +109,7 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 	}
 	builders := []func() error{
 		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage,
-		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP,
+		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP, n.buildBalancing,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

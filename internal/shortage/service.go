@@ -7,6 +7,7 @@ package shortage
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -59,12 +60,14 @@ type Service struct {
 	mutex       sync.Mutex // A leaf lock.
 	queued      []queuedMessage
 	queuedBytes int
+	// bitrates repeats a part of cameras.
+	bitrates map[media.CameraID]uint32
 }
 
 // New returns a Service and registers its handler with config.Mesh.
 func New(config Config) *Service {
 	self := controller.NodeID(config.Mesh.Self().Node)
-	s := &Service{config: config, self: self, controller: controller.New(media.Now(), self)}
+	s := &Service{config: config, self: self, controller: controller.New(media.Now(), self), bitrates: map[media.CameraID]uint32{}}
 	s.limitedCameras = promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fieldcam_ingest_rate_limited_cameras",
 		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
@@ -80,6 +83,22 @@ func (s *Service) ListShortages() []controller.Shortage { return *s.shortages.Lo
 // IsOverloaded reports whether cameras are limited for this node's CPU or port.
 func (s *Service) IsOverloaded() bool {
 	return slices.ContainsFunc(s.ListShortages(), func(shortage controller.Shortage) bool { return shortage.IsOnNode(s.self) })
+}
+
+// ListBitrates returns the kbit/s that each streaming camera of this owner captures.
+func (s *Service) ListBitrates() map[media.CameraID]uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.bitrates)
+}
+
+func (s *Service) recordBitrates() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.bitrates)
+	for index := range s.cameras {
+		s.bitrates[s.cameras[index].ID] = s.cameras[index].GetCaptureKbps()
+	}
 }
 
 // Run updates the limits until ctx ends.
@@ -122,6 +141,7 @@ func (s *Service) updateLimits() {
 	startedAt := media.Now()
 	cameras, pollInterval := s.config.TakeCameras(s.cameras[:0])
 	s.cameras, s.feeds = cameras, s.config.TakeFeeds(s.feeds[:0])
+	s.recordBitrates()
 	clusterTime, _ := s.config.Mesh.ClusterTime()
 	now := media.Now()
 	nodes := s.config.ListNodes()

@@ -119,6 +119,9 @@ func (c *Coordinator) shouldAdopt(camera *cameraState) bool {
 	case current.IsUnplaced || current.Subcluster == c.view.Subcluster():
 		return !current.IsAssigned()
 	default:
+		if target, returns := c.view.ChooseReturn(c.now, current); returns && target == c.view.Subcluster() {
+			return true
+		}
 		return c.checkOrSchedule(camera, min(c.view.GetEvacuationTime(current.Subcluster), camera.adoption.expiresAt))
 	}
 }

@@ -80,22 +80,12 @@ func TestLoadIsBalancedWithinOneFailureDomain(t *testing.T) {
 	assert.NotEmpty(t, c.answerRead(t, newInstant(10), newInstant(10)))
 }
 
-func TestRebalancingMovesStreamingAndOfflineCamerasInProportion(t *testing.T) {
+func TestRebalancingMovesAFewPercentOfStreamingAndOfflineCamerasInProportion(t *testing.T) {
 	c := newTestCoordinator(2, 2, "")
-	for id := range media.CameraID(160) {
-		c.addCamera(id+1, 1, 2, id >= 80)
+	for id := range media.CameraID(1000) {
+		c.addCamera(id+1, 1, 2, id >= 500)
 	}
 	moved := c.answerRead(t, newInstant(10), newInstant(10))
-	require.Len(t, moved, minRebalanceCount)
-	assert.Len(t, slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 80 }), minRebalanceCount/2)
-}
-
-func TestRebalancingMovesCamerasFromTheWholeRangeOfIDs(t *testing.T) {
-	c := newTestCoordinator(2, 2, "")
-	for id := range media.CameraID(160) {
-		c.addCamera(id+1, 1, 2, true)
-	}
-	moved := c.answerRead(t, newInstant(10), newInstant(10))
-	require.Len(t, moved, minRebalanceCount)
-	assert.InDelta(t, minRebalanceCount/2, len(slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 80 })), 1)
+	require.Len(t, moved, 30)
+	assert.InDelta(t, 15, len(slices.DeleteFunc(moved, func(r *record.Record) bool { return r.Camera <= 500 })), 1)
 }

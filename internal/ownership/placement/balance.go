@@ -4,72 +4,103 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
-// A cluster is imbalanced when a node owns fewer than imbalanceShare of the mean, less imbalanceSlack
-// cameras. Concurrent first claims stay well inside this margin, so a steady cluster changes no epoch.
 const (
-	imbalanceShare = 0.75
-	imbalanceSlack = 1
+	// CameraKbps is the traffic that a camera counts for beyond its bitrate, so that idle and offline cameras are spread too.
+	CameraKbps = 100
+	// viewerFeedCount is the number of feeds of a typical viewer.
+	viewerFeedCount = 8
+	// An owner's cameras are spread when no node is the replica of 1/replicaSpreadDivisor more of them than another.
+	replicaSpreadDivisor = 8
 )
 
-// Move describes one step toward balance for a camera that this process owns.
-type Move struct {
-	// Replica is the current replica of the camera to move.
-	Replica *Node
-	// NewReplica replaces Replica. If it is nil, Replica becomes the owner instead. Ownership only ever
-	// moves to the replica, because the replica has the frames that viewers continue from.
-	NewReplica *Node
-}
-
-// getBalancedNodes returns the nodes among which load is balanced, and the mean number of cameras
-// that they own.
-func (v *View) getBalancedNodes(now media.Instant) (nodes []*Node, meanOwned float64) {
-	ownedCount := 0
+// ApplyLoads replaces the nodes' measurements.
+func (v *View) ApplyLoads(loads map[mesh.NodeID]mesh.Load) {
 	for _, node := range v.nodes {
-		if node.isCandidate() && node.Penalty() == 0 && !node.IsLate && now >= node.TrustedAt() {
-			nodes = append(nodes, node)
-			ownedCount += v.loads[node.Info.ID].Owned
-		}
+		node.Load = loads[node.Info.ID]
 	}
-	return nodes, float64(ownedCount) / float64(max(len(nodes), 1))
 }
 
-// IsImbalanced reports whether rebalancing should start.
-func (v *View) IsImbalanced(now media.Instant) bool {
-	nodes, meanOwned := v.getBalancedNodes(now)
-	return slices.ContainsFunc(nodes, func(node *Node) bool {
-		return float64(v.loads[node.Info.ID].Owned+imbalanceSlack) < imbalanceShare*meanOwned
-	})
+func (v *View) getCameraTraffic(node *Node) float64 {
+	return float64(CameraKbps*v.loads[node.Info.ID].Owned) + float64(node.Load.IngestKbps)
 }
 
-// ChooseMoves returns the kinds of move that would each improve the balance, best first.
-func (v *View) ChooseMoves(now media.Instant) []Move {
-	nodes, meanOwned := v.getBalancedNodes(now)
+// PlanCameraFlows returns the bitrates, in kbit/s and with CameraKbps for each camera, whose ownership this node should give away.
+// isBalancing says that some node of the subcluster may have to.
+func (v *View) PlanCameraFlows(now media.Instant) (flows []Flow, isBalancing bool) {
 	own := v.Node(v.self.Node)
-	if !slices.Contains(nodes, own) {
+	if own == nil {
+		return nil, false
+	}
+	cameraKbps := max(v.getCameraTraffic(own)/float64(max(v.loads[own.Info.ID].Owned, 1)), CameraKbps)
+	nodes, meanKbps := v.rateNodes(now, v.getCameraTraffic)
+	if !v.cameraPlanner.updateBalancing(now, nodes, cameraKbps/meanKbps) {
+		return nil, false
+	}
+	partners := v.listPartners(now)
+	return roundFlows(now, divideSurplus(own, nodes, meanKbps, func(node *Node) bool { return slices.Contains(partners, node) }),
+		v.getCameraTraffic(own), cameraKbps), true
+}
+
+// PlanViewerFlows returns the numbers of feeds that this node should send to others. A node that stalls sends all at once.
+func (v *View) PlanViewerFlows(now media.Instant) []Flow {
+	own := v.Node(v.self.Node)
+	if own == nil {
 		return nil
 	}
-	partners := slices.DeleteFunc(nodes, func(node *Node) bool { return !node.CanPairWith(own) })
-	// Partners of the same failure domain count only if there is no other.
+	feedCount := float64(own.Load.FeedCount)
+	nodes, meanFeedCount := v.rateNodes(now, func(node *Node) float64 { return float64(node.Load.FeedCount) })
+	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, viewerFeedCount/meanFeedCount); own.Health.Stalling && feedCount > 0 {
+		return v.planViewerEvacuation(feedCount)
+	} else if !isBalancing || now < v.GetCalmTime() {
+		return nil
+	}
+	return roundFlows(now, divideSurplus(own, nodes, meanFeedCount, func(*Node) bool { return true }), feedCount, viewerFeedCount)
+}
+
+// planViewerEvacuation divides feedCount among the steady nodes that have room. The node with the fewest feeds comes first.
+func (v *View) planViewerEvacuation(feedCount float64) (flows []Flow) {
+	steady := filterNodes(v.nodes, func(node *Node) bool { return node.isCandidate() && node.Penalty() == 0 && node.hasRoom() })
+	slices.SortStableFunc(steady, func(a, b *Node) int { return cmp.Compare(a.Load.FeedCount, b.Load.FeedCount) })
+	for _, node := range steady {
+		flows = append(flows, Flow{To: node, Amount: max(feedCount/float64(len(steady)), viewerFeedCount), MaxItem: 2 * feedCount})
+	}
+	// The largest viewers fit no share.
+	if len(flows) > 0 {
+		flows[len(flows)-1].Amount = feedCount
+	}
+	return flows
+}
+
+// listPartners returns the nodes that may become the replica of this node's cameras for the sake of balance. Those of its failure
+// domain count only if there is no other.
+func (v *View) listPartners(now media.Instant) []*Node {
+	own := v.Node(v.self.Node)
+	if own == nil || !own.isBalanced(now) {
+		return nil
+	}
+	partners := filterNodes(v.nodes, func(node *Node) bool { return node.isBalanced(now) && node.CanPairWith(own) })
 	if slices.ContainsFunc(partners, func(node *Node) bool { return node.PartnerPenalty(own) == 0 }) {
 		partners = slices.DeleteFunc(partners, func(node *Node) bool { return node.PartnerPenalty(own) > 0 })
 	}
+	return partners
+}
+
+// ChooseReplicaMove returns two nodes, or nil, such that one of this node's cameras should get the replica to in the place of from.
+// All nodes then share its cameras when it fails, and it can hand cameras to any: ownership moves only to the replica, which has
+// the frames that viewers continue from.
+func (v *View) ChooseReplicaMove(now media.Instant) (from, to *Node) {
+	own, partners := v.Node(v.self.Node), v.listPartners(now)
 	if len(partners) == 0 {
-		return nil
-	}
-	var moves []Move
-	ownedCount := v.loads[own.Info.ID].Owned
-	successor := slices.MinFunc(partners, func(a, b *Node) int { return cmp.Compare(v.loads[a.Info.ID].Owned, v.loads[b.Info.ID].Owned) })
-	if float64(ownedCount) > meanOwned && ownedCount-v.loads[successor.Info.ID].Owned >= 2 &&
-		v.getPairLoad(own, successor) > 0 && !successor.Health.Overloaded {
-		moves = append(moves, Move{Replica: successor})
+		return nil, nil
 	}
 	comparePairLoads := func(a, b *Node) int { return cmp.Compare(v.getPairLoad(own, a), v.getPairLoad(own, b)) }
-	most, least := slices.MaxFunc(partners, comparePairLoads), slices.MinFunc(partners, comparePairLoads)
-	if v.getPairLoad(own, most)-v.getPairLoad(own, least) >= 2 && !least.Health.Overloaded {
-		moves = append(moves, Move{Replica: most, NewReplica: least})
+	from, to = slices.MaxFunc(partners, comparePairLoads), slices.MinFunc(partners, comparePairLoads)
+	if v.getPairLoad(own, from)-v.getPairLoad(own, to) < 2+v.getPairLoad(own, to)/replicaSpreadDivisor || to.Health.Overloaded || to.IsLate {
+		return nil, nil
 	}
-	return moves
+	return from, to
 }

@@ -11,57 +11,14 @@ import (
 
 // Load counts the cameras of one node.
 type Load struct {
-	Owned, Replicated int
+	Owned, Replicated, Standby int
 }
 
 type nodePair struct {
 	owner, replica mesh.NodeID
 }
 
-// Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
-// no better one, so that live video goes on.
-const (
-	penaltyCongestedLink = 1 << iota
-	penaltySameDomain
-	penaltyDraining
-	penaltyDegraded
-	penaltyUnwritable
-	penaltyStopping
-)
-
-// Penalty returns zero for a node that is fit to keep its cameras, and more the less fit it is.
-func (n *Node) Penalty() int {
-	switch {
-	case n.Health.Stopping:
-		return penaltyStopping
-	case !n.Health.IsWritable():
-		return penaltyUnwritable
-	case n.Health.Degraded:
-		return penaltyDegraded
-	case n.Info.Draining:
-		return penaltyDraining
-	default:
-		return 0
-	}
-}
-
-// PartnerPenalty returns the penalty of n as the other member of a pair with partner.
-func (n *Node) PartnerPenalty(partner *Node) int {
-	if n.Info.FailureDomain != "" && n.Info.FailureDomain == partner.Info.FailureDomain {
-		return n.Penalty() + penaltySameDomain
-	}
-	if n.IsLinkCongested {
-		return n.Penalty() + penaltyCongestedLink
-	}
-	return n.Penalty()
-}
-
-// IsOnlyBehindCongestedLink reports whether n would be a fit partner but for the link between the two sites.
-func (n *Node) IsOnlyBehindCongestedLink(partner *Node) bool {
-	return n.PartnerPenalty(partner) == penaltyCongestedLink
-}
-
-// MoveLoad moves one camera between two pairs, either of which may be unassigned.
+// MoveLoad moves one camera between two configurations, either of which may be unassigned.
 func (v *View) MoveLoad(from, to record.Configuration) {
 	v.addLoad(from, -1)
 	v.addLoad(to, 1)
@@ -76,6 +33,10 @@ func (v *View) addLoad(pair record.Configuration, count int) {
 	replica.Replicated += count
 	v.loads[pair.Owner.Node], v.loads[pair.Replica.Node] = owner, replica
 	v.pairLoads[nodePair{pair.Owner.Node, pair.Replica.Node}] += count
+	if standby := v.loads[pair.Standby.Node]; pair.HasStandby() {
+		standby.Standby += count
+		v.loads[pair.Standby.Node] = standby
+	}
 }
 
 // GetLoad returns the load of one node.

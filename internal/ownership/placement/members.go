@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"slices"
-
 	"example.com/fieldcam/internal/media"
 )
 
@@ -46,13 +44,32 @@ func (v *View) ChooseMembers(camera media.CameraID, kept ...*Node) Members {
 // ChooseStandby returns the fittest node of a third failure domain that is linked to owner and replica, or nil. A node with no
 // domain is a domain by itself.
 func (v *View) ChooseStandby(camera media.CameraID, owner, replica *Node) *Node {
-	if owner.sharesDomainWith(replica) {
-		return nil
-	}
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
-		isAllowed := node.CanPairWith(owner) && node.CanPairWith(replica) && !slices.ContainsFunc([]*Node{owner, replica}, node.sharesDomainWith)
-		return node.Penalty(), 0, isAllowed && !node.Health.Stopping && !node.Info.Draining
+		return node.Penalty(), v.loads[node.Info.ID].Standby, node.canBeStandbyOf(owner, replica)
 	})
+}
+
+// ReplaceReplica returns current with another replica. It keeps the standby if that is fit and in a third domain.
+func (v *View) ReplaceReplica(camera media.CameraID, current Members, replica *Node) Members {
+	if current.Replica = replica; current.Standby == nil || current.Standby.Penalty() > 0 || !current.Standby.canBeStandbyOf(current.Owner, replica) {
+		current.Standby = v.ChooseStandby(camera, current.Owner, replica)
+	}
+	return current
+}
+
+// PromoteReplica returns the members with which the replica of current is the owner. With a standby, that is the next epoch.
+func (v *View) PromoteReplica(camera media.CameraID, current Members) Members {
+	if current.Standby == nil {
+		return v.ChooseMembers(camera, current.Replica)
+	}
+	return Members{current.Replica, current.Standby, current.Owner}
+}
+
+func (n *Node) canBeStandby() bool { return !n.Health.Stopping && !n.Info.Draining }
+
+func (n *Node) canBeStandbyOf(owner, replica *Node) bool {
+	return n.canBeStandby() && n.CanPairWith(owner) && n.CanPairWith(replica) &&
+		!n.sharesDomainWith(owner) && !n.sharesDomainWith(replica) && !owner.sharesDomainWith(replica)
 }
 
 func (n *Node) sharesDomainWith(other *Node) bool {

@@ -58,9 +58,6 @@ func (n *Node) TrustedAt() media.Instant {
 	return max(n.StableAt(), n.probation.troubledAt.Add(n.probation.duration))
 }
 
-// IsOnlyDegraded reports whether the node is slow, and has no other reason to give up its cameras.
-func (n *Node) IsOnlyDegraded() bool { return n.Penalty() == penaltyDegraded && !n.Info.Draining }
-
 // GetSheddingTime returns when a node that stays degraded has been so for lastingDegradation.
 func (n *Node) GetSheddingTime() media.Instant {
 	return n.probation.observedAt.Add(lastingDegradation - n.probation.degradedTime)

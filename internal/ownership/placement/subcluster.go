@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// evacuationDelay is how long a subcluster must be unable to serve before its cameras leave. They do not return.
+	// evacuationDelay is how long a subcluster must be unable to serve before its cameras leave.
 	evacuationDelay = 2 * time.Second
 	// startupEvacuationDelay replaces it for a subcluster that this process has never seen working, because hosts boot at
 	// different speeds.
@@ -20,6 +20,9 @@ const (
 	// The margin keeps nodes with slightly different counts in agreement.
 	roomFactor = 1.05
 	roomSlack  = 2
+	// Cameras return to a subcluster that has served for returnDelay, while its nodes have under returnShare of the cameras of theirs.
+	returnDelay = time.Minute
+	returnShare = 0.9
 )
 
 // subcluster is what this process knows about one subcluster, which may be its own.
@@ -171,6 +174,31 @@ func (v *View) countCameras(s *subcluster) (count int) {
 		count += v.loads[node.Info.ID].Owned
 	}
 	return count
+}
+
+// hasRoomFor reports whether cameras of the subcluster source may return to s. A failed node of source does not count as more load.
+func (v *View) hasRoomFor(now media.Instant, s *subcluster, source control.SubclusterID) bool {
+	from := findSubcluster(v.subclusters, source)
+	if s == nil || from == nil || s == from || !s.isOpen || !s.canServe() || now.Sub(s.changedAt) < returnDelay {
+		return false
+	}
+	servingCount := len(filterNodes(from.nodes, func(node *Node) bool { return node.Info.IsServing() }))
+	return float64((v.countCameras(s)+1)*servingCount) < returnShare*float64(v.countCameras(from)*s.fitCount)
+}
+
+// HasSubclusterWithRoom reports whether ChooseReturn may find a subcluster for a camera of this one.
+func (v *View) HasSubclusterWithRoom(now media.Instant) bool {
+	return slices.ContainsFunc(v.subclusters, func(s *subcluster) bool { return v.hasRoomFor(now, s, v.subcluster) })
+}
+
+// ChooseReturn returns a subcluster that the camera has left, and that now has room for it. Its footage thus spreads no further.
+func (v *View) ChooseReturn(now media.Instant, current *record.Record) (control.SubclusterID, bool) {
+	for _, id := range current.FormerSubclusters {
+		if v.hasRoomFor(now, findSubcluster(v.subclusters, id), current.Subcluster) {
+			return id, true
+		}
+	}
+	return 0, false
 }
 
 // ChooseAdopter returns the node of subcluster id that should choose the camera's pair there, or nil. Nodes with equal

@@ -23,6 +23,11 @@ type Node struct {
 	mesh.PeerState
 	// ChangedAt is when Reachable or the process last changed.
 	ChangedAt media.Instant
+	// Load is from the last View.ApplyLoads.
+	Load mesh.Load
+	// fitSince is when Penalty last became zero.
+	fitSince  media.Instant
+	isUnfit   bool
 	damping   damping
 	probation probation
 	// hasBeenReachable refers to the current process.
@@ -48,6 +53,8 @@ type View struct {
 	// majorityReachedAt is when this process last began to reach a majority of nodes.
 	majorityReachedAt media.Instant
 	reachesMajority   bool
+
+	cameraPlanner, viewerPlanner planner
 }
 
 // NewView returns a View with no nodes.
@@ -124,11 +131,14 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 		n.damping.recordLateness(now)
 	}
 	n.hasBeenReachable = state.Reachable || n.hasBeenReachable && state.Member == n.Member
-	n.probation.observeDegradation(now, n.Health.Degraded, state.Health.Degraded)
+	n.probation.observeDegradation(now, n.Health.Degraded || n.Health.Stalling, state.Health.Degraded || state.Health.Stalling)
 	if state.Reachable != n.Reachable || state.Member.Process != n.Member.Process {
 		n.ChangedAt = now
 	}
-	n.PeerState = state
+	if n.PeerState = state; n.isUnfit {
+		n.fitSince = now
+	}
+	n.isUnfit = n.Penalty() > 0
 }
 
 // Node returns nil if id is not in the node table.

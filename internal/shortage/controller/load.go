@@ -5,6 +5,9 @@ import "example.com/fieldcam/internal/media"
 // maxCaptureKbps bounds the weight of a camera that reports a false capture rate.
 const maxCaptureKbps = 20_000
 
+// GetCaptureKbps returns the rate that the camera reports, within plausible limits.
+func (c *Camera) GetCaptureKbps() uint32 { return min(c.Status.CaptureKbps, maxCaptureKbps) }
+
 // load is the traffic of one scope during one Interval.
 type load struct {
 	TotalKbps uint32 `cbor:"11,keyasint,omitempty"`
@@ -53,7 +56,7 @@ func (l *load) addCamera(scope Scope, owner viewpoint, camera *Camera) {
 		*governedCount++
 	}
 	if isWatched && pathCount == len(camera.Paths) {
-		l.WatchedKbps += min(status.CaptureKbps, maxCaptureKbps)
+		l.WatchedKbps += camera.GetCaptureKbps()
 	}
 	if status.ShortOfCapacity || pathCount == len(camera.Paths) {
 		l.ShortCount++
@@ -70,7 +73,7 @@ func (c *Camera) computeLowRateSaving() (kbps uint32) {
 	if c.Status.LowKbps == 0 || !c.Demand.Has(media.DemandEitherRate) || c.Demand.Has(media.DemandMainOnly) {
 		return 0
 	}
-	captureKbps := min(c.Status.CaptureKbps, maxCaptureKbps)
+	captureKbps := c.GetCaptureKbps()
 	return captureKbps - min(c.Status.LowKbps, captureKbps)
 }
 

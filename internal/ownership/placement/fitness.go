@@ -1,0 +1,186 @@
+package placement
+
+import "example.com/fieldcam/internal/media"
+
+// Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
+// no better one, so that live video goes on.
+const (
+	penaltyCongestedLink = 1 << iota
+	penaltyStalling
+	penaltySameDomain
+	penaltyDraining
+	penaltyDegraded
+	penaltyUnwritable
+	penaltyStopping
+)
+
+// Penalty returns zero for a node that is fit to keep its cameras, and more the less fit it is.
+func (n *Node) Penalty() int {
+	switch {
+	case n.Health.Stopping:
+		return penaltyStopping
+	case !n.Health.IsWritable():
+		return penaltyUnwritable
+	case n.Health.Degraded:
+		return penaltyDegraded
+	case n.Info.Draining:
+		return penaltyDraining
+	case n.Health.Stalling:
+		return penaltyStalling
+	default:
+		return 0
+	}
+}
+
+// PartnerPenalty returns the penalty of n as the replica of owner.
+func (n *Node) PartnerPenalty(owner *Node) int { return n.Penalty() + n.getLinkPenalty(owner) }
+
+func (n *Node) getLinkPenalty(owner *Node) int {
+	switch {
+	case n.sharesDomainWith(owner):
+		return penaltySameDomain
+	case n.IsLinkCongested:
+		return penaltyCongestedLink
+	default:
+		return 0
+	}
+}
+
+// IsOnlySlow reports whether the node is degraded or stalling, and has no other reason to give up its cameras.
+func (n *Node) IsOnlySlow() bool {
+	return (n.Penalty() == penaltyDegraded || n.Penalty() == penaltyStalling) && !n.Info.Draining
+}
+
+func (n *Node) hasRoom() bool { return n.Load.HasRoom() && !n.Health.Overloaded }
+
+// Urgency says which trouble a camera leaves.
+type Urgency uint8
+
+// Each Urgency includes the preceding ones.
+const (
+	// UrgencyIdle leaves members that stop, drain, cannot write or share a failure domain, and adds a missing standby.
+	UrgencyIdle Urgency = iota
+	// UrgencyStreaming leaves an owner or replica that has been slow for long, for a node that has not. A move adds load, and a
+	// stall only delays such a camera's acknowledgements.
+	UrgencyStreaming
+	// UrgencyWatched leaves any slow member, and a congested link, at once.
+	UrgencyWatched
+)
+
+// HandOver is a change of a camera's working members. The zero value means none.
+type HandOver struct {
+	Members
+	// DueAt is the earliest time for it.
+	DueAt media.Instant
+}
+
+// PlanHandOver returns the change by which this node improves current, whose owner and replica are alive. The member that will be
+// the owner makes the change, and only the replica succeeds an owner, because it has every frame. usesStandbys says that the camera
+// may have a standby.
+func (v *View) PlanHandOver(camera media.CameraID, current Members, urgency Urgency, usesStandbys bool) HandOver {
+	succession := v.planSuccession(camera, current, urgency)
+	switch {
+	case current.Replica.Info.ID == v.self.Node:
+		return succession
+	case current.Owner.Info.ID != v.self.Node || succession.Owner != nil:
+		return HandOver{}
+	}
+	if next := v.planNewReplica(camera, current, urgency); next.Owner != nil || !usesStandbys {
+		return next
+	}
+	return v.planNewStandby(camera, current, urgency)
+}
+
+// getUrgentPenalty returns the part of node's penalty for which a camera leaves it.
+func getUrgentPenalty(node *Node, urgency Urgency) int {
+	if urgency == UrgencyIdle && node.IsOnlySlow() {
+		return 0
+	}
+	return node.Penalty()
+}
+
+// getMoveTime returns the time from which a role may move between two nodes, or media.Never. A node that is slow because it is
+// busy sheds nothing onto one that is as busy.
+func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
+	switch {
+	case !from.IsOnlySlow() || urgency == UrgencyIdle:
+		if from.Health.Stopping || from.Health.Degraded {
+			return 0
+		}
+		return to.StableAt()
+	case urgency == UrgencyWatched && (to.hasRoom() || from.Health.Degraded && (to.Load.HasRoom() || from.Load.HasRoom())):
+		return 0
+	case urgency == UrgencyStreaming && to.hasRoom() && to.Penalty() == 0:
+		return max(from.GetSheddingTime(), to.TrustedAt())
+	default:
+		return media.Never
+	}
+}
+
+func newHandOver(members Members, dueAt media.Instant) HandOver {
+	if members.Owner == nil || dueAt == media.Never {
+		return HandOver{}
+	}
+	return HandOver{members, dueAt}
+}
+
+// planSuccession makes a fitter replica the owner. With a standby that needs only a promise, and the new owner then replaces the old one.
+func (v *View) planSuccession(camera media.CameraID, current Members, urgency Urgency) HandOver {
+	penalty := getUrgentPenalty(current.Owner, urgency)
+	if current.Replica.Penalty() >= penalty {
+		return HandOver{}
+	}
+	next, dueAt := v.PromoteReplica(camera, current), getMoveTime(current.Owner, current.Replica, urgency)
+	if current.Standby != nil {
+		return newHandOver(next, dueAt)
+	}
+	if next.Owner == nil || next.Replica.PartnerPenalty(next.Owner) >= current.Owner.PartnerPenalty(next.Owner) {
+		return HandOver{}
+	}
+	return newHandOver(next, max(dueAt, getMoveTime(current.Owner, next.Replica, urgency)))
+}
+
+// planNewReplica prefers the standby, which has the frames of a watched camera already.
+func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Urgency) HandOver {
+	owner := current.Owner
+	penalty := getUrgentPenalty(current.Replica, urgency) + current.Replica.getLinkPenalty(owner)
+	if urgency != UrgencyWatched { // It would only congest the next link.
+		penalty &^= penaltyCongestedLink
+	}
+	if penalty == 0 {
+		return HandOver{}
+	}
+	best := v.ChooseReplica(camera, owner)
+	if best == nil || best.PartnerPenalty(owner) >= penalty {
+		return HandOver{}
+	}
+	if standby := current.Standby; standby != nil && urgency == UrgencyWatched && standby.PartnerPenalty(owner) <= best.PartnerPenalty(owner) {
+		best = standby
+	}
+	next := v.ReplaceReplica(camera, current, best)
+	return newHandOver(next, getMoveTime(current.Replica, best, urgency))
+}
+
+// planNewStandby leaves a slow standby to a camera that nobody watches, because it gets none of its frames.
+func (v *View) planNewStandby(camera media.CameraID, current Members, urgency Urgency) HandOver {
+	if urgency != UrgencyWatched {
+		urgency = UrgencyIdle
+	}
+	standby := current.Standby
+	if standby != nil && getUrgentPenalty(standby, urgency) == 0 {
+		return HandOver{}
+	}
+	next := Members{current.Owner, current.Replica, v.ChooseStandby(camera, current.Owner, current.Replica)}
+	switch {
+	case next.Standby == nil && (standby == nil || standby.canBeStandby()):
+		return HandOver{}
+	case next.Standby == nil:
+		return HandOver{Members: next}
+	case standby == nil:
+		return HandOver{next, next.Standby.StableAt()}
+	case next.Standby.Penalty() < standby.Penalty() || !standby.canBeStandby():
+		return newHandOver(next, getMoveTime(standby, next.Standby, urgency))
+	default:
+		return HandOver{}
+	}
+}

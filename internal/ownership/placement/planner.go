@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// The nodes of a subcluster have the same measurements, so each computes the same plan and carries out its own part of it.
+// See journal/measured-load.md.
+const (
+	// PlanInterval is the time between two calls of View.PlanCameraFlows, and of View.PlanViewerFlows.
+	PlanInterval = time.Second
+	// A node's load is its CPU time, plus trafficCores times its traffic over the mean traffic. The CPU time includes the work of
+	// voters and index nodes. The traffic decides among nodes that are nearly idle, and spreads both cameras and viewers.
+	trafficCores = 0.5
+	// Loads are relative to the mean. Balancing starts when one has been outside this range for imbalanceDuration, and ends when
+	// none differs from another by over loadTolerance.
+	minLoad, maxLoad  = 0.8, 1.15
+	loadTolerance     = 0.08
+	imbalanceDuration = time.Minute
+	// Each plan moves planGain of a node's surplus, because the CPU time shows a move only after seconds.
+	planGain = 0.3
+	// It moves at most maxShare of the node's traffic, or minItemCount typical cameras or viewers.
+	maxShare     = 0.03
+	minItemCount = 6
+)
+
+// Flow is the traffic that this node should give to another.
+type Flow struct {
+	To *Node
+	// Amount is for this plan. MaxItem is the largest camera or viewer whose move would still improve the balance.
+	Amount, MaxItem float64
+}
+
+// nodeLoad is one node's part in a plan.
+type nodeLoad struct {
+	*Node
+	traffic, load float64
+}
+
+// planner balances one kind of traffic.
+type planner struct {
+	// balancedAt is when all loads were last in their range, and balancesUntil when the current balancing ends at the latest.
+	balancedAt, balancesUntil media.Instant
+}
+
+// isBalanced reports whether the node gives and takes traffic for the sake of balance.
+func (n *Node) isBalanced(now media.Instant) bool {
+	return n.isCandidate() && n.Penalty() == 0 && now >= n.TrustedAt()
+}
+
+// rateNodes returns the nodes that may give and take traffic, with their loads, and their mean traffic.
+func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nodes []nodeLoad, meanTraffic float64) {
+	var meanCores, meanUtilization float64
+	for _, node := range v.nodes {
+		if node.isBalanced(now) {
+			nodes = append(nodes, nodeLoad{Node: node, traffic: getTraffic(node)})
+		}
+	}
+	for _, node := range nodes {
+		meanTraffic += node.traffic / float64(len(nodes))
+		meanCores += float64(node.Load.Millicores) / 1000 / float64(len(nodes))
+		meanUtilization += node.Load.GetUtilization() / float64(len(nodes))
+	}
+	if meanTraffic == 0 {
+		return nil, 0
+	}
+	for index, node := range nodes {
+		nodes[index].load = (node.Load.GetUtilization()*meanCores + trafficCores*node.traffic/meanTraffic) / (meanUtilization*meanCores + trafficCores)
+	}
+	return nodes, meanTraffic
+}
+
+// updateBalancing reports whether traffic should move. A node that has just arrived or recovered lacks load for a known reason,
+// so it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
+func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, slack float64) bool {
+	if !slices.ContainsFunc(nodes, func(node nodeLoad) bool { return node.load+slack < minLoad || node.load-slack > maxLoad }) {
+		p.balancedAt = now
+	}
+	hasEmptyNewcomer := slices.ContainsFunc(nodes, func(node nodeLoad) bool {
+		return node.load+slack < minLoad && now.Sub(max(node.TrustedAt(), node.fitSince)) < imbalanceDuration
+	})
+	compareLoads := func(a, b nodeLoad) int { return cmp.Compare(a.load, b.load) }
+	switch {
+	case hasEmptyNewcomer || now.Sub(p.balancedAt) >= imbalanceDuration:
+		p.balancesUntil = now.Add(imbalanceDuration)
+	case len(nodes) == 0 || slices.MaxFunc(nodes, compareLoads).load-slices.MinFunc(nodes, compareLoads).load <= max(loadTolerance, slack):
+		p.balancesUntil = 0
+	}
+	return now < p.balancesUntil
+}
+
+// divideSurplus divides the surplus of own among the nodes below the mean that canTake, in proportion to what each lacks. All
+// nodes together therefore send none more than it lacks.
+func divideSurplus(own *Node, nodes []nodeLoad, meanTraffic float64, canTake func(*Node) bool) (flows []Flow) {
+	ownIndex := slices.IndexFunc(nodes, func(node nodeLoad) bool { return node.Node == own })
+	if ownIndex < 0 || nodes[ownIndex].load <= 1 {
+		return nil
+	}
+	ownLoad, totalDeficit := nodes[ownIndex].load, 0.0
+	for _, node := range nodes {
+		totalDeficit += max(1-node.load, 0)
+	}
+	for _, node := range nodes {
+		if node.load < 1 && ownLoad-node.load > loadTolerance && !node.Health.Overloaded && !node.IsLate && canTake(node.Node) {
+			amount := planGain * (ownLoad - 1) * (1 - node.load) / totalDeficit * meanTraffic
+			flows = append(flows, Flow{To: node.Node, Amount: amount, MaxItem: (ownLoad - node.load) * meanTraffic * 2 / 3})
+		}
+	}
+	return flows
+}
+
+// roundFlows limits the flows of a node with the given traffic, and rounds them to multiples of the traffic of a typical item. It
+// rounds at random, because nodes with equal loads would otherwise all move their last item at once.
+func roundFlows(now media.Instant, flows []Flow, traffic, item float64) []Flow {
+	var total float64
+	for _, flow := range flows {
+		total += flow.Amount
+	}
+	scale := min(max(maxShare*traffic, minItemCount*item)/total, 1)
+	for index, flow := range flows {
+		step := min(item, flow.MaxItem)
+		flows[index].Amount = step * math.Floor(scale*flow.Amount/step+rand.New(rand.NewPCG(uint64(now), uint64(flow.To.Info.ID))).Float64())
+	}
+	return slices.DeleteFunc(flows, func(flow Flow) bool { return flow.Amount == 0 })
+}
