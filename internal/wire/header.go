@@ -60,6 +60,7 @@ const (
 	TypeOwnerReply
 	TypeRouteQuery
 	TypeRouteReply
+	TypeStandbyQuery
 )
 
 // Header is the clear start of every datagram. Integers are big-endian.
@@ -103,7 +104,7 @@ func (t Type) allowsSize(size int) bool {
 		return size == HelloSize
 	case TypeWelcome:
 		return size <= HelloSize
-	case TypeReset:
+	case TypeReset, TypeStandbyQuery:
 		return size == resetSize
 	case TypeOwnerQuery, TypeOwnerReply, TypeRouteQuery, TypeRouteReply:
 		return size == HeaderSize

@@ -20,6 +20,8 @@ const (
 	// ResetOwnerLate answers a data packet on a replica whose owner has missed heartbeats. An agent that gets no acks
 	// starts a handshake with the Reset's token, so that its Hello is already waiting when the replica takes over.
 	ResetOwnerLate
+	// ResetStandby answers a standby query on the node that would take over. The agent keeps its token for that case.
+	ResetStandby
 )
 
 // Reset is an unauthenticated hint. An agent acts on it only if Session is that of its current

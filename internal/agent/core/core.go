@@ -36,6 +36,7 @@ type Core struct {
 	session   *wire.Session // nil while there is none
 	info      SessionInfo   // of the latest session
 	owner     ownerLocation // of the latest session
+	successor successor
 	// endedSessionID names the session that ended last.
 	endedSessionID wire.SessionID
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
@@ -221,6 +222,9 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if c.session == nil {
 		return Datagram{}, false
 	}
+	if hello, isDue := c.buildStandbyHello(now, buffer); isDue {
+		return hello, true
+	}
 	if c.isStatusDue(now) {
 		c.sendStatus(now)
 	}
@@ -232,7 +236,10 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 		return c.buildReplicaKeepalive(now, buffer)
 	}
 	if !ok {
-		return c.buildOwnerQuery(now, buffer)
+		if query, isDue := c.buildOwnerQuery(now, buffer); isDue {
+			return query, true
+		}
+		return c.buildStandbyQuery(now, buffer)
 	}
 	payload, err := c.session.Encrypt(buffer[:0], packet)
 	if err != nil {

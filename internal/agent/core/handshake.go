@@ -150,7 +150,7 @@ func (c *Core) advanceHandshake(now media.Instant) {
 	}
 }
 
-func (c *Core) startHandshake(now media.Instant) {
+func (c *Core) newHello(now media.Instant, token wire.Token) (pendingHello, error) {
 	h := &c.handshake
 	if h.sessionID++; c.session != nil && h.sessionID == c.session.ID() {
 		h.sessionID++
@@ -164,12 +164,22 @@ func (c *Core) startHandshake(now media.Instant) {
 		MinFormat:    wire.MinFormat,
 		SourceDelay:  c.config.SourceDelay,
 	}
-	initiator, err := wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random)
-	if err != nil {
-		c.postponeHandshake(now, err)
-		return
+	initiator, err := wire.NewInitiator(c.key, h.sessionID, token, hello, c.config.Random)
+	return pendingHello{initiator, now}, err
+}
+
+func (c *Core) startHandshake(now media.Instant) {
+	h := &c.handshake
+	// The Hello that may already wait at the successor saves that node a second one.
+	hello := c.successor.hello
+	if hello.Initiator == nil || hello.Token() != h.token || now.Sub(hello.firstSentAt) > standbyHelloLifetime {
+		var err error
+		if hello, err = c.newHello(now, h.token); err != nil {
+			c.postponeHandshake(now, err)
+			return
+		}
 	}
-	h.hellos = append(h.hellos[max(0, len(h.hellos)+1-maxPendingHellos):], pendingHello{initiator, now})
+	h.hellos = append(h.hellos[max(0, len(h.hellos)+1-maxPendingHellos):], hello)
 	h.startAt, h.nextHelloAt = media.Never, now
 	for i := range c.paths {
 		c.paths[i].token = h.token
@@ -190,6 +200,10 @@ func (c *Core) postponeHandshake(now media.Instant, reason error) {
 func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	h := &c.handshake
 	reset, err := wire.ParseReset(datagram)
+	if reset.Reason == wire.ResetStandby {
+		c.handleStandbyReply(now, path, port, &reset)
+		return
+	}
 	if reset.Reason == wire.ResetPartitioned {
 		if c.session != nil && reset.Session == c.session.ID() {
 			c.sender.AbandonPort(now, wire.PathID(path), port)
@@ -204,7 +218,9 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	if err != nil || !answersHello && !answersData && !answersEndedSession {
 		return
 	}
-	c.notePathAlive(now, path, port)
+	if !answersData || !c.moveToStandbyPort(now, path, reset.Token) {
+		c.notePathAlive(now, path, port)
+	}
 	switch {
 	case answersData:
 		h.token, h.isSpeculative = reset.Token, reset.Reason == wire.ResetOwnerLate
@@ -227,6 +243,9 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, id wire.SessionID, datagram []byte) {
 	h := &c.handshake
 	hello, isPending := h.findHelloByID(id)
+	if waiting := c.successor.hello; waiting.Initiator != nil && waiting.ID() == id {
+		hello, isPending = waiting, true
+	}
 	if !isPending {
 		return
 	}
@@ -235,7 +254,9 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, i
 		return
 	}
 	h.hellos, h.startAt, h.isSpeculative = nil, media.Never, false
-	c.notePathAlive(now, path, port)
+	if c.successor.hello = (pendingHello{}); !c.moveToStandbyPort(now, path, hello.Token()) {
+		c.notePathAlive(now, path, port)
+	}
 	if welcome.Refusal == 0 && welcome.Format < wire.MinFormat {
 		// A node that speaks only format 0 ignores Hello.MinFormat.
 		welcome.Refusal = wire.RefusalUnsupportedVersion
@@ -274,6 +295,7 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.report.statusCount = 0
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.startOwnerSearches(now, welcome)
+	c.startStandbySearches(now.Add(standbySearchDelay))
 	c.sender.StartSession(now, bond.Session{
 		ResumeAfter:        welcome.ResumeAfter(),
 		Held:               media.NewSequenceSet(welcome.Held...),

@@ -10,26 +10,59 @@ import (
 )
 
 const (
-	// ownerReplyTimeout is the wait for a reply on the port in use, and ownerQueryInterval that for each further port.
-	ownerReplyTimeout  = 500 * time.Millisecond
-	ownerQueryInterval = 100 * time.Millisecond
-	// queriesPerNode lets 98% of searches find the owner behind a load balancer that hashes source ports.
+	// firstReplyTimeout is the wait for a reply on the port in use, and queryInterval that for each further port.
+	firstReplyTimeout = 500 * time.Millisecond
+	queryInterval     = 100 * time.Millisecond
+	// queriesPerNode lets 98% of searches find their node behind a load balancer that hashes source ports.
 	queriesPerNode = 4
 	// maxFailedSearchCount consecutive failures end a path's searches for the session.
 	maxFailedSearchCount = 3
 	// The interval between searches doubles after each one that fails.
-	minOwnerSearchInterval = 10 * time.Second
+	minSearchInterval = 10 * time.Second
 )
 
-// ownerSearch finds a source port whose datagrams land on the owner, and so need no relay. It queries the port in use
-// and then new ones. It repeats, because a NAT or a stall can move the path. See journal/owner-search.md.
+// nodeSearch finds a source port whose datagrams land on one node, such as the owner, and so need no relay. It queries the port
+// in use and then new ones. It repeats, because a NAT or a stall can move the path. See journal/owner-search.md.
 //
 // It adds nothing to Core.Deadline: a path without traffic has no relay to save.
-type ownerSearch struct {
+type nodeSearch struct {
 	nextQueryAt media.Instant
 	// queryCount is zero between searches.
 	queryCount  int
 	failedCount int
+}
+
+type searchStep int
+
+const (
+	queryCurrentPort searchStep = iota
+	queryNewPort
+	searchFailed
+)
+
+// advance takes the step that is due among nodeCount nodes.
+func (s *nodeSearch) advance(now media.Instant, nodeCount int) searchStep {
+	switch s.queryCount++; {
+	case s.queryCount == 1:
+		s.nextQueryAt = now.Add(firstReplyTimeout)
+		return queryCurrentPort
+	case s.queryCount <= 1+queriesPerNode*nodeCount:
+		s.nextQueryAt = now.Add(queryInterval)
+		return queryNewPort
+	}
+	if *s = (nodeSearch{nextQueryAt: now.Add(minSearchInterval << s.failedCount), failedCount: s.failedCount + 1}); s.failedCount == maxFailedSearchCount {
+		s.nextQueryAt = media.Never
+	}
+	return searchFailed
+}
+
+// canSearchNodes reports whether the path works over UDP. Over TLS each port would cost a connection.
+func (c *Core) canSearchNodes(path int) bool {
+	if p := &c.paths[path]; !p.isUp || p.anchor.route.GetTransport() == wire.TransportTLS {
+		return false
+	}
+	_, isUsable := c.sender.GetDataPort(wire.PathID(path))
+	return isUsable
 }
 
 // ownerLocation is what the Welcome says about where the owner is.
@@ -45,7 +78,7 @@ func (c *Core) startOwnerSearches(now media.Instant, welcome *wire.Welcome) {
 		c.owner.nodeCount = 0
 	}
 	for index := range c.paths {
-		c.paths[index].ownerSearch = ownerSearch{nextQueryAt: now}
+		c.paths[index].ownerSearch = nodeSearch{nextQueryAt: now}
 	}
 }
 
@@ -53,27 +86,19 @@ func (c *Core) startOwnerSearches(now media.Instant, welcome *wire.Welcome) {
 func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool) {
 	for index := range c.paths {
 		p, id := &c.paths[index], wire.PathID(index)
-		search := &p.ownerSearch
-		if now < search.nextQueryAt || !p.isUp || c.owner.nodeCount == 0 || search.failedCount == maxFailedSearchCount {
+		if now < p.ownerSearch.nextQueryAt || c.owner.nodeCount == 0 || !c.canSearchNodes(index) {
 			continue
 		}
-		port, isUsable := c.sender.GetDataPort(id)
-		switch {
-		case !isUsable || p.anchor.route.GetTransport() == wire.TransportTLS: // Each port would cost a connection.
+		port, _ := c.sender.GetDataPort(id)
+		switch step := p.ownerSearch.advance(now, c.owner.nodeCount); {
+		case step == searchFailed:
 			continue
-		case search.queryCount == 0:
-			search.nextQueryAt = now.Add(ownerReplyTimeout)
-		case search.queryCount <= queriesPerNode*c.owner.nodeCount:
-			if search.nextQueryAt = now.Add(ownerQueryInterval); slices.Contains(c.listAddresses(true), c.owner.address) {
-				port = c.openPort(now, index, c.owner.address, nil)
-			} else {
-				port = c.sender.AllocatePort(id)
-			}
+		case step == queryCurrentPort:
+		case slices.Contains(c.listAddresses(true), c.owner.address):
+			port = c.openPort(now, index, c.owner.address, nil)
 		default:
-			*search = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval << search.failedCount), failedCount: search.failedCount + 1}
-			continue
+			port = c.sender.AllocatePort(id)
 		}
-		search.queryCount++
 		return c.routeFromPort(now, index, port, wire.AppendOwnerQuery(buffer[:0], c.key.Camera, c.session.ID(), id)), true
 	}
 	return Datagram{}, false
@@ -83,7 +108,7 @@ func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool
 func (c *Core) handleOwnerReply(now media.Instant, path int, port bond.PortIndex, reply wire.Header) {
 	p := &c.paths[path]
 	if c.session != nil && reply.Session == c.session.ID() && p.isUp && p.ownerSearch.queryCount > 0 {
-		p.ownerSearch = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval)}
+		p.ownerSearch = nodeSearch{nextQueryAt: now.Add(minSearchInterval)}
 		c.sender.TryPort(wire.PathID(path), port)
 	}
 }

@@ -33,7 +33,8 @@ type path struct {
 	ports             bond.PortTable[sourcePort]
 	// anchor is the port that carried data last. The ports after it get the addresses after its own.
 	anchor      sourcePort
-	ownerSearch ownerSearch
+	ownerSearch nodeSearch
+	standby     standbyPort
 	// routing is nil unless the driver has given the path a route.Bind.
 	routing *routing
 	// nodeProbeCount is the number of calls of probeOtherNodes.

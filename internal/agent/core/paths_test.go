@@ -55,7 +55,7 @@ func TestPathsFindThePortsThatALoadBalancerSendsToTheOwner(t *testing.T) {
 	ownerHash := uint32(3)
 	f.isRelayed = func(d Datagram) bool { return uint32(d.Port)%5 != ownerHash }
 	f.startRun()
-	for _, duration := range []time.Duration{2 * time.Second, minOwnerSearchInterval + time.Second} {
+	for _, duration := range []time.Duration{2 * time.Second, minSearchInterval + time.Second} {
 		f.advanceTime(duration)
 		for path := range f.delays {
 			assert.False(t, f.isRelayed(f.core.routeDatagram(f.now, path, nil)), "path %d with ownerHash %d", path, ownerHash)

@@ -151,4 +151,5 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 		c.sender.SetRateLimit(now, *limit)
 	}
 	c.saveAddresses(&notice)
+	c.followSuccessor(now)
 }

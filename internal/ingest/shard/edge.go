@@ -48,6 +48,10 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	switch {
 	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
 		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header, handler != 0 && !isUnfitEdge))
+	case header.Type == wire.TypeStandbyQuery:
+		s.answerStandbyQuery(e, &d)
+	case s.isStandbyHello(e, &d):
+		s.forwardDatagram(s.self.Node, kind, &d)
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
@@ -115,6 +119,8 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	switch {
 	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && (!s.lacksQuorum || e.Reserves(e.Epoch+1)):
 		s.prepareTakeover(e, d)
+	case s.isStandbyHello(e, d):
+		s.handleHello(e, d)
 	case !s.isHandler(e, d):
 		s.forwardToHandler(e, d, wasDeferred)
 	case d.header.Type == wire.TypeHello:

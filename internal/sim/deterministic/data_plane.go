@@ -38,7 +38,7 @@ func (p *process) startDataPlane() {
 		Health:          func() mesh.Health { return p.health },
 		LacksQuorum:     func() bool { return p.lacksQuorum },
 		ListAddresses:   func(camera media.CameraID) []string { return s.listAddresses(p, camera) },
-		UploadDirective: func(camera media.CameraID) wire.UploadDirective { return s.getCamera(camera).upload.directive },
+		UploadDirective: s.getUploadDirective,
 		OwnAddress:      ownAddress,
 		Logger:          slog.New(slog.DiscardHandler),
 	})
@@ -52,6 +52,14 @@ func (p *process) startDataPlane() {
 	for _, kind := range shard.MessageKinds {
 		p.Handle(kind, func(from mesh.Member, data []byte) { p.shards.HandleMessage(from, kind, data) })
 	}
+}
+
+// getUploadDirective returns the default for a camera that a benchmark models by itself.
+func (s *Simulation) getUploadDirective(camera media.CameraID) (directive wire.UploadDirective) {
+	if int(camera) <= len(s.cameras) {
+		directive = s.getCamera(camera).upload.directive
+	}
+	return directive
 }
 
 func (p *process) pollShards() {

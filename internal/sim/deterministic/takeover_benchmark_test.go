@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -40,11 +41,15 @@ func BenchmarkTakeover(b *testing.B) {
 		// maxKbps selects the cameras by their capacity 1 s after the fault.
 		maxKbps     float64
 		injectFault func(*Simulation)
+		// siteRoundTrip, if not zero, puts each node in a site of its own, with its own address.
+		siteRoundTrip time.Duration
 	}{
-		{"no-majority", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, stallMajority},
-		{"good", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, hangNode},
-		{"weak-fixed", fmt.Sprintf(`{"group": "a", "count": 1800, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 2400, hangNode},
-		{"weak-adaptive", fmt.Sprintf(`{"group": "a", "count": 320, "min_bitrate_kbps": 400, "paths": [%s, %[1]s]}`, countyPath), 2400, hangNode},
+		{"sites", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 9000, hangNode, 20 * time.Millisecond},
+		{"far-sites", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 9000, hangNode, 60 * time.Millisecond},
+		{"no-majority", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, stallMajority, 0},
+		{"good", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, hangNode, 0},
+		{"weak-fixed", fmt.Sprintf(`{"group": "a", "count": 1800, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 2400, hangNode, 0},
+		{"weak-adaptive", fmt.Sprintf(`{"group": "a", "count": 320, "min_bitrate_kbps": 400, "paths": [%s, %[1]s]}`, countyPath), 2400, hangNode, 0},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			peaks := map[string][]time.Duration{}
@@ -54,7 +59,11 @@ func BenchmarkTakeover(b *testing.B) {
 				planned := slices.DeleteFunc(plan.Build(spec).Cameras, func(c *plan.Camera) bool {
 					return sumCapacity(c, media.Instant(takeoverFaultAt+time.Second)) > scenario.BytesPerSecond(test.maxKbps)
 				})
-				require.NoError(b, measureTakeover(uint64(seed), planned, test.injectFault, peaks))
+				config := Config{Seed: uint64(seed), NodeCount: 3}
+				if test.siteRoundTrip > 0 {
+					config.DomainCount, config.SubclusterCount, config.SiteRoundTrip = 3, 1, test.siteRoundTrip
+				}
+				require.NoError(b, measureTakeover(config, planned, test.injectFault, peaks))
 			}
 			for role, ages := range peaks {
 				slices.Sort(ages)
@@ -90,8 +99,8 @@ func sumCapacity(c *plan.Camera, at media.Instant) (bytesPerSecond float64) {
 }
 
 // measureTakeover appends each camera's peak picture age to peaks.
-func measureTakeover(seed uint64, planned []*plan.Camera, injectFault func(*Simulation), peaks map[string][]time.Duration) error {
-	s := newSimulation(Config{Seed: seed, NodeCount: 3})
+func measureTakeover(config Config, planned []*plan.Camera, injectFault func(*Simulation), peaks map[string][]time.Duration) error {
+	s := newSimulation(config)
 	failed, connection := s.nodes[0], s.nodes[1].process.hub.NewViewer(func() {})
 	cameras := make([]*modeledCamera, len(planned))
 	for index := range cameras {
@@ -156,7 +165,7 @@ func (p *process) connectModeledCameras(cameras []*modeledCamera) {
 	}
 }
 
-// modeledCamera is an agent on the simulator's encoder and link models, behind a load balancer.
+// modeledCamera is an agent on the simulator's encoder and link models.
 type modeledCamera struct {
 	sim     *Simulation
 	id      media.CameraID
@@ -174,6 +183,9 @@ type modeledCamera struct {
 func (c *modeledCamera) startAgent(planned *plan.Camera) {
 	s := c.sim
 	key := wire.StreamKey{Camera: c.id, Private: s.drawKey(), Cluster: s.clusterKey.Public(), Addresses: []string{"balancer.test:1"}}
+	if addresses := s.listAddresses(nil, c.id); addresses != nil {
+		key.Addresses = addresses
+	}
 	s.control.swapRecord(record.New(c.id, key.Private.Public()))
 	for _, profile := range planned.Paths {
 		c.paths = append(c.paths, cellular.NewPath(profile))
@@ -208,7 +220,7 @@ func (c *modeledCamera) sendDatagrams() {
 	for datagram, isDue := c.core.NextDatagram(s.now, s.packetBuffer[:]); isDue; datagram, isDue = c.core.NextDatagram(s.now, s.packetBuffer[:]) {
 		selected := c.edges[datagram.Path].SelectPort(s.now, datagram.Port)
 		if *selected == nil {
-			*selected = s.drawNode()
+			*selected = cmp.Or(s.findAddressedNode(datagram.Address), s.drawNode())
 		}
 		edge, received := *selected, udpsocket.Datagram{Data: bytes.Clone(datagram.Payload)}
 		binary.BigEndian.PutUint32(received.From[:], uint32(datagram.Port))

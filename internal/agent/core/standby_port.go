@@ -1,0 +1,139 @@
+package core
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Each path of a watched camera keeps a source port that lands on the owner's successor, and the agent keeps that node's token.
+// When the acks stop, a Hello leaves from those ports at once. The session goes on meanwhile, and the paths search as usual,
+// so a false alarm or an outdated port costs only that datagram. See journal/standby-port.md.
+const (
+	// standbySearchDelay keeps the search out of a session's first round trips, in which the sender assumes a viewer.
+	standbySearchDelay = time.Second
+	// standbyHelloLifetime is how long one Hello serves for further alarms. A node keeps it for 5 s.
+	standbyHelloLifetime = 4 * time.Second
+)
+
+// standbyPort is one path's port to the successor.
+type standbyPort struct {
+	search            nodeSearch
+	port              bond.PortIndex
+	isValid, helloDue bool
+}
+
+// successor is what the agent knows of the node that would take over.
+type successor struct {
+	// epoch and address are those for which the searches were started.
+	epoch   media.Epoch
+	address string
+	token   wire.Token
+	// hello has a nil Initiator until the first alarm.
+	hello pendingHello
+	// isMissingAcks is the latest result of bond.Sender.MissesAllAcks.
+	isMissingAcks bool
+}
+
+func (c *Core) startStandbySearches(startAt media.Instant) {
+	c.successor = successor{epoch: c.info.Epoch, address: c.getSuccessorAddress()}
+	for index := range c.paths {
+		c.paths[index].standby = standbyPort{search: nodeSearch{nextQueryAt: startAt}}
+	}
+}
+
+// getSuccessorAddress returns the second announced address, or the only one.
+func (c *Core) getSuccessorAddress() string {
+	addresses := c.listAddresses(true)
+	return addresses[min(1, len(addresses)-1)]
+}
+
+// followSuccessor starts the searches again if a notice has changed the camera's members.
+func (c *Core) followSuccessor(now media.Instant) {
+	if c.successor.epoch != c.info.Epoch || c.successor.address != c.getSuccessorAddress() {
+		c.startStandbySearches(now.Add(standbySearchDelay))
+	}
+}
+
+// getStandbyPort returns the path's validated port to the successor, if it is still open.
+func (p *path) getStandbyPort() (port bond.PortIndex, isValid bool) {
+	return p.standby.port, p.isUp && p.standby.isValid && p.ports.GetPort(p.standby.port) != nil
+}
+
+// buildStandbyQuery returns a query that is due. It requires a session.
+func (c *Core) buildStandbyQuery(now media.Instant, buffer []byte) (Datagram, bool) {
+	for index := range c.paths {
+		p := &c.paths[index]
+		if now < p.standby.search.nextQueryAt || !c.sender.IsWatched() || !c.canSearchNodes(index) {
+			continue
+		}
+		port, isValid := p.getStandbyPort()
+		switch p.standby.search.advance(now, max(c.owner.nodeCount, 1)) {
+		case searchFailed:
+			p.standby.isValid = false
+			continue
+		case queryNewPort:
+			isValid = false
+		}
+		if !isValid {
+			port = c.openPort(now, index, c.successor.address, nil)
+		}
+		return c.routeFromPort(now, index, port, wire.AppendStandbyQuery(buffer[:0], c.key.Camera, c.session.ID(), wire.PathID(index))), true
+	}
+	return Datagram{}, false
+}
+
+// handleStandbyReply ends the path's search. A new token comes from another node or process, which the other paths must find too.
+func (c *Core) handleStandbyReply(now media.Instant, path int, port bond.PortIndex, reply *wire.Reset) {
+	p := &c.paths[path]
+	if c.session == nil || reply.Session != c.session.ID() || p.standby.search.queryCount == 0 {
+		return
+	}
+	if reply.Token != c.successor.token {
+		c.successor.token, c.successor.hello = reply.Token, pendingHello{}
+		for index := range c.paths {
+			if other := &c.paths[index].standby; other.isValid {
+				*other = standbyPort{}
+			}
+		}
+	}
+	p.standby = standbyPort{search: nodeSearch{nextQueryAt: now.Add(minSearchInterval)}, port: port, isValid: true}
+}
+
+// buildStandbyHello returns a Hello for the successor, once on each path when the acks stop. It requires a session.
+func (c *Core) buildStandbyHello(now media.Instant, buffer []byte) (Datagram, bool) {
+	s := &c.successor
+	if wasMissingAcks := s.isMissingAcks; c.sender.MissesAllAcks() != wasMissingAcks {
+		s.isMissingAcks = !wasMissingAcks
+		for index := range c.paths {
+			c.paths[index].standby.helloDue = s.isMissingAcks
+		}
+	}
+	for index := 0; s.isMissingAcks && index < len(c.paths); index++ {
+		p := &c.paths[index]
+		port, isValid := p.getStandbyPort()
+		if !p.standby.helloDue || !isValid {
+			continue
+		}
+		if p.standby.helloDue = false; s.hello.Initiator == nil || now.Sub(s.hello.firstSentAt) > standbyHelloLifetime {
+			var err error
+			if s.hello, err = c.newHello(now, s.token); err != nil {
+				return Datagram{}, false
+			}
+		}
+		return c.routeFromPort(now, index, port, s.hello.AppendHello(buffer[:0], wire.PathID(index))), true
+	}
+	return Datagram{}, false
+}
+
+// moveToStandbyPort follows a handshake packet with token. If that is the successor's, the path goes on from the port that needs no relay.
+func (c *Core) moveToStandbyPort(now media.Instant, path int, token wire.Token) (hasMoved bool) {
+	port, isValid := c.paths[path].getStandbyPort()
+	if hasMoved = isValid && token == c.successor.token; hasMoved {
+		c.sender.MovePort(now, wire.PathID(path), port)
+		c.paths[path].restartRebindTimer(now)
+	}
+	return hasMoved
+}

@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"example.com/fieldcam/internal/wire"
+)
+
+// isSuccessor reports whether this node takes the camera of e, which may be nil, over when its owner fails.
+func (s *Shard) isSuccessor(e *entry) bool {
+	return e.hasOwner() && e.Replica == s.self && !s.isPartitioned
+}
+
+// answerStandbyQuery gives the agent of a watched camera the token for its next Hello, which saves a round trip at a takeover.
+func (s *Shard) answerStandbyQuery(e *entry, d *datagram) {
+	if s.isSuccessor(e) {
+		s.sendReset(d, wire.ResetStandby, s.computeToken(e))
+		e.wakeRoute = &wakeRoute{route: d.route, keepalive: d.header, isRepeated: true}
+	}
+}
+
+// isStandbyHello reports whether d is a Hello with this node's token, although another node owns the camera. Its agent misses
+// the owner, so it waits here for a takeover, also if the owner's heartbeats are not late yet.
+func (s *Shard) isStandbyHello(e *entry, d *datagram) bool {
+	if d.header.Type != wire.TypeHello || !s.isSuccessor(e) {
+		return false
+	}
+	token, err := wire.ParseHelloToken(d.data)
+	return err == nil && token == s.computeToken(e)
+}
