@@ -97,7 +97,7 @@ func (s *Search) SetSilent(now media.Instant, isSilent bool) {
 	}
 	s.isSilent, s.changedAt = isSilent, now
 	if isSilent && !s.isSearching {
-		s.isSearching, s.unansweredRoundCount, s.roundAt = true, 0, now
+		s.isSearching, s.unansweredRoundCount, s.roundAt, s.heldUntil = true, 0, now, now
 		s.minClass, s.classTimeout, s.skipClassAt = ClassUDP, minClassTimeout, now.Add(minClassTimeout)
 	}
 }
