@@ -180,6 +180,18 @@ func TestMembersDoNotKeepEachOthersSubscriptions(t *testing.T) {
 	})
 }
 
+func TestDegradedOwnerKeepsLearningTheDemand(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		c.IsDegraded[1].Store(true)
+		for _, node := range []mesh.NodeID{4, 5, 6} {
+			openViewer(c.Hubs[node], fanout.Subscription{})
+		}
+		time.Sleep(10 * time.Second)
+		assert.NotZero(t, c.Hubs[1].Demand(camera))
+	})
+}
+
 // TestNoGapUnderRandomFaultsOfMembers moves viewers between nodes while owners change, replication leaves out
 // frames, and single links fail for less than a second.
 func TestNoGapUnderRandomFaultsOfMembers(t *testing.T) {

@@ -20,11 +20,6 @@ func (r *route) hasMember(node mesh.NodeID) bool {
 	return node != 0 && (node == r.owner || node == r.replica || node == r.standby)
 }
 
-// SetRoute is SetMembers without a standby.
-func (h *Hub) SetRoute(camera media.CameraID, epoch media.Epoch, owner, replica mesh.NodeID) {
-	h.SetMembers(camera, epoch, owner, replica, 0)
-}
-
 // SetMembers records the nodes that serve camera in epoch, which are zero for none. An epoch below the known one is ignored.
 func (h *Hub) SetMembers(camera media.CameraID, epoch media.Epoch, owner, replica, standby mesh.NodeID) {
 	next := route{epoch, owner, replica, standby}

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 const (
 	// sourceCheckInterval is the time between checks of the nodes' states. It equals the mesh's heartbeat interval.
 	sourceCheckInterval = 50 * time.Millisecond
-	// sourceRecoveryDuration is how long a node that was late, unreachable or degraded is avoided as a source.
+	// sourceRecoveryDuration is how long a node that was late, unreachable, degraded or stalling is avoided as a source.
 	sourceRecoveryDuration = time.Second
 )
 
@@ -31,7 +32,7 @@ func (h *sourceHealth) isFit(node mesh.NodeID) bool {
 // observeNodes reports whether the set of unfit nodes has changed.
 func (h *sourceHealth) observeNodes(now media.Instant, nodes []mesh.PeerState) (hasChanged bool) {
 	for index := range nodes {
-		if state := &nodes[index]; !state.Reachable || state.IsLate || state.Health.Degraded {
+		if state := &nodes[index]; !state.Reachable || state.IsLate || state.Health.Degraded || state.Health.Stalling {
 			hasChanged = hasChanged || h.isFit(state.Member.Node)
 			h.unfitUntil[state.Member.Node] = now.Add(sourceRecoveryDuration)
 		}
@@ -66,46 +67,59 @@ func (h *Hub) CheckSources(now media.Instant) {
 	}
 }
 
-// chooseSource returns the member to subscribe to, or zero for none. A node that is no member prefers the member in its own
-// failure domain, so that a frame crosses no link between sites a second time. Otherwise the owner comes first. If no member
-// is fit, this node is probably the slow one, and keeps its source.
+// chooseSource returns the member to subscribe to, or zero for none.
 func (s *stream) chooseSource() mesh.NodeID {
-	if s.isOwned() {
+	switch {
+	case s.isOwned():
 		return 0
+	case s.isMember():
+		return s.chooseSourceOfMember()
+	default:
+		return s.chooseSourceOfOutsider()
 	}
+}
+
+// chooseSourceOfMember returns the owner, unless only the third member hears it. The owner must learn the demand, so
+// the two other members never prefer each other.
+func (s *stream) chooseSourceOfMember() mesh.NodeID {
+	links, other := s.hub.config.Mesh.Links(), s.replica
+	if other == s.hub.self {
+		other = s.standby
+	}
+	owner, _ := mesh.FindState(links, s.owner)
+	if relay, _ := mesh.FindState(links, other); (!owner.Reachable || owner.IsLate) && relay.Hears(s.owner) && s.hasReaderOtherThan(other) {
+		return other
+	}
+	return s.owner
+}
+
+// chooseSourceOfOutsider prefers the member in this node's failure domain, so that a frame crosses no link between sites
+// a second time, and then the owner. If no member is fit, this node is probably the slow one, and keeps its source.
+func (s *stream) chooseSourceOfOutsider() mesh.NodeID {
 	var chosen mesh.NodeID
 	for _, member := range s.listMembers() {
 		switch {
 		case !s.isFitSource(member):
-		case !s.isMember() && s.hub.config.Mesh.IsInSameDomain(member):
+		case s.hub.config.Mesh.IsInSameDomain(member):
 			return member
 		case chosen == 0:
 			chosen = member
 		}
 	}
-	switch {
-	case chosen != 0:
-		return chosen
-	case s.upstream != nil && s.hasMember(s.upstream.node) && s.hasReaderOtherThan(s.upstream.node):
+	if chosen == 0 && s.upstream != nil && s.hasMember(s.upstream.node) {
 		return s.upstream.node
-	default:
-		return s.owner
 	}
+	return cmp.Or(chosen, s.owner)
 }
 
+// isFitSource excludes a member that is cut off from an owner which this node reaches.
 func (s *stream) isFitSource(member mesh.NodeID) bool {
 	h := s.hub
-	switch {
-	case member == 0 || member == h.self || !h.sources.isFit(member):
+	if member == 0 || !h.sources.isFit(member) {
 		return false
-	case member == s.owner:
-		return true
-	case s.isMember(): // Two members must not keep each other's subscriptions alive.
-		return s.hasReaderOtherThan(member)
-	default:
-		link, _ := mesh.FindState(h.config.Mesh.Links(), member)
-		return !link.Reachable || link.Hears(s.owner) || !h.sources.isFit(s.owner)
 	}
+	link, _ := mesh.FindState(h.config.Mesh.Links(), member)
+	return member == s.owner || !link.Reachable || link.Hears(s.owner) || !h.sources.isFit(s.owner)
 }
 
 // updateSource starts, moves or ends the upstream subscription, and reports whether it did.

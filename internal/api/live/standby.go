@@ -27,14 +27,14 @@ type standbyCandidates struct {
 }
 
 // listStandbyAddresses returns the base URLs of the working nodes that suit this node's viewers best: those in another failure
-// domain, and among them those of this subcluster, which exchange heartbeats with this node anyway.
+// domain, then those that do not stall, and then those of this subcluster, which exchange heartbeats with this node anyway.
 func (h *Handler) listStandbyAddresses(now media.Instant) []string {
 	if listed := h.standbyCandidates.Load(); listed != nil && now.Sub(listed.listedAt) < refreshInterval {
 		return listed.addresses
 	}
 	nodes, states := h.config.ListNodes(), h.config.Mesh.ListNodeStates()
 	self := findNode(nodes, h.config.Mesh.Self().Node)
-	var byRank [4][]string
+	var byRank [8][]string
 	for _, node := range nodes {
 		state, _ := mesh.FindState(states, node.ID)
 		if !isServingViewers(node) || !state.Reachable || state.Health.Degraded || state.Health.Stopping {
@@ -42,6 +42,9 @@ func (h *Handler) listStandbyAddresses(now media.Instant) []string {
 		}
 		rank := 0
 		if node.GetDomain() == self.GetDomain() {
+			rank += 4
+		}
+		if state.Health.Stalling {
 			rank += 2
 		}
 		if node.Subcluster != self.Subcluster {

@@ -148,6 +148,7 @@ func (t Transport) Links() (peers []mesh.PeerState) {
 		if peer != t.node {
 			peers = append(peers, mesh.PeerState{
 				Member: mesh.Member{Node: peer}, Reachable: slices.Contains(reachable, peer), IsLate: !slices.Contains(timely, peer),
+				Health:  mesh.Health{Degraded: t.network.IsDegraded[peer].Load()},
 				Reaches: t.network.listReachable(peer, suspicionDelay),
 			})
 		}
