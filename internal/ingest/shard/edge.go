@@ -50,8 +50,6 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		s.sendReply(&d.route, wire.AppendRouteReply(s.datagram[:0], header, handler != 0 && !isUnfitEdge))
 	case header.Type == wire.TypeStandbyQuery:
 		s.answerStandbyQuery(e, &d)
-	case s.isStandbyHello(e, &d):
-		s.forwardDatagram(s.self.Node, kind, &d)
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
@@ -69,7 +67,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	default:
 		s.forwardDatagram(handler, kind, &d)
 		// The replica needs only probes and Hellos, so full packets are not copied.
-		if kind == mesh.KindUrgentUplink && len(d.data) <= wire.HelloSize && s.isOwnerLate(e) {
+		if kind == mesh.KindUrgentUplink && len(d.data) <= wire.HelloSize && (s.isOwnerLate(e) || handler != s.self.Node && s.isStandbyHello(e, &d)) {
 			s.forwardDatagram(e.Replica.Node, kind, &d)
 		}
 	}
@@ -119,7 +117,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	switch {
 	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && (!s.lacksQuorum || e.Reserves(e.Epoch+1)):
 		s.prepareTakeover(e, d)
-	case s.isStandbyHello(e, d):
+	case s.isStandbyHello(e, d) && d.epoch == e.Epoch:
 		s.handleHello(e, d)
 	case !s.isHandler(e, d):
 		s.forwardToHandler(e, d, wasDeferred)

@@ -18,7 +18,8 @@ func (s *Shard) answerStandbyQuery(e *entry, d *datagram) {
 }
 
 // isStandbyHello reports whether d is a Hello with this node's token, although another node owns the camera. Its agent misses
-// the owner, so it waits here for a takeover, also if the owner's heartbeats are not late yet.
+// the owner, so a copy waits here for a takeover, also if the owner's heartbeats are not late yet. The owner still gets it,
+// because the agent may have the token from an earlier suspicion, and then needs the owner's.
 func (s *Shard) isStandbyHello(e *entry, d *datagram) bool {
 	if d.header.Type != wire.TypeHello || !s.isSuccessor(e) {
 		return false
