@@ -48,6 +48,9 @@ func NewRTPInput(config RTPInputConfig) *Input {
 				case packet := <-config.Packets:
 					reader.addPacket(packet)
 				case <-config.Sender.Done():
+					for range len(config.Packets) {
+						reader.addPacket(<-config.Packets)
+					}
 					return context.Cause(config.Sender)
 				case <-ctx.Done():
 					return ctx.Err()

@@ -4,71 +4,78 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"mime"
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 
 	"example.com/fieldcam/internal/gateway/push"
 	"example.com/fieldcam/internal/wire"
 )
 
-// createSession answers an offer. It parses nothing before the secret is accepted.
+var errClosing = errors.New("the gateway is stopping")
+
 func (s *Server) createSession(w http.ResponseWriter, r *http.Request) {
-	if contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); contentType != sdpContentType {
-		http.Error(w, "the Content-Type must be "+sdpContentType, http.StatusUnsupportedMediaType)
+	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // It is only logged.
+	client, id := net.TCPAddrFromAddrPort(remote), rand.Text()
+	answer, status, err := s.acceptOffer(w, r, client, id)
+	if err == nil {
+		w.Header().Set("Content-Type", sdpContentType)
+		w.Header().Set("Location", sessionPath+id)
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, answer) // A session whose answer is lost times out.
 		return
+	}
+	s.config.OnRefusal(client, err)
+	switch status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+		err = errors.New("the gateway cannot take the camera now; try again") // The cause may name a node.
+	}
+	http.Error(w, err.Error(), status)
+}
+
+// acceptOffer starts the session with the given id. It parses no offer before its secret is accepted.
+func (s *Server) acceptOffer(w http.ResponseWriter, r *http.Request, client net.Addr, id string) (answer string, status int, _ error) {
+	if contentType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); contentType != sdpContentType {
+		return "", http.StatusUnsupportedMediaType, fmt.Errorf("the Content-Type is %.40q, expected %s", contentType, sdpContentType)
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxOfferBytes))
 	if err != nil {
-		http.Error(w, "the offer is incomplete or exceeds 64 KiB", http.StatusRequestEntityTooLarge)
-		return
+		return "", http.StatusRequestEntityTooLarge, fmt.Errorf("the offer is incomplete, or exceeds %d bytes", maxOfferBytes)
 	}
 	_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	camera, err := s.config.Accept(r.Context(), wire.PushSecret(cmp.Or(r.PathValue("secret"), token)))
 	if errors.Is(err, push.ErrRefused) {
-		w.Header().Set("WWW-Authenticate", "Bearer")
-		http.Error(w, push.ErrRefused.Error(), http.StatusUnauthorized)
-		return
+		return "", http.StatusUnauthorized, err
 	} else if err != nil {
-		writeUnavailable(w)
-		return
+		return "", http.StatusServiceUnavailable, err
 	}
 	offer, err := sanitizeOffer(body)
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-		return
+		return "", http.StatusUnprocessableEntity, err
 	}
 	connection, err := s.transport.newPeerConnection()
 	if err != nil {
-		s.config.Logger.Error("cannot create a WebRTC connection", "error", err)
-		writeUnavailable(w)
-		return
+		return "", http.StatusServiceUnavailable, fmt.Errorf("create a WebRTC connection: %w", err)
 	}
-	created, id := newSession(s.ctx, connection, camera, &s.counters), rand.Text()
-	answer, err := created.answerOffer(offer)
-	switch {
-	case err != nil && s.ctx.Err() == nil:
-		created.close()
-		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
-	case !s.startSession(id, created):
-		created.close()
-		writeUnavailable(w)
-	default:
-		w.Header().Set("Content-Type", sdpContentType)
-		w.Header().Set("Location", sessionPath+id)
-		w.WriteHeader(http.StatusCreated)
-		_, _ = io.WriteString(w, answer) // A session whose answer is lost times out.
+	created := newSession(s.ctx, connection, camera, &s.counters)
+	if answer, err = created.answerOffer(offer); err == nil && s.startSession(id, created, client) {
+		return answer, http.StatusCreated, nil
 	}
-}
-
-func writeUnavailable(w http.ResponseWriter) {
-	w.Header().Set("Retry-After", "1")
-	http.Error(w, "the gateway cannot take the camera now; try again", http.StatusServiceUnavailable)
+	if created.close(); s.ctx.Err() != nil {
+		return "", http.StatusServiceUnavailable, errClosing
+	}
+	return "", http.StatusUnprocessableEntity, err
 }
 
 // startSession returns false if the server has closed.
-func (s *Server) startSession(id string, started *session) bool {
+func (s *Server) startSession(id string, started *session, client net.Addr) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ctx.Err() != nil {
@@ -76,7 +83,8 @@ func (s *Server) startSession(id string, started *session) bool {
 	}
 	s.sessions[id] = started
 	s.running.Go(func() {
-		started.run()
+		// This context outlasts the session, so that the source passes on the session's last frames.
+		s.config.RunPush(s.ctx, started.camera, client, started.start())
 		started.close()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
 	"os/exec"
 	"slices"
 	"strings"
@@ -104,9 +103,12 @@ func newFixture(t *testing.T) *fixture {
 		}
 		return nil, push.ErrRefused
 	}
+	runPush := func(ctx context.Context, accepted push.Session, _ net.Addr, input *source.Input) {
+		_ = accepted.Run(ctx, input)
+	}
 	// Another process may have the UDP port with the number of the free TCP port.
 	waitUntil(t, "both ports are free", func() bool {
-		f.Server, _ = New(Config{Listen: netip.MustParseAddrPort("127.0.0.1:0"), Accept: accept})
+		f.Server, _ = New(Config{Listen: "127.0.0.1:0", Accept: accept, RunPush: runPush, OnRefusal: func(net.Addr, error) {}})
 		return f.Server != nil
 	})
 	endpoint := httptest.NewServer(f.Server)

@@ -5,17 +5,16 @@
 package whip
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"io"
-	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/gateway/push"
 )
 
@@ -30,12 +29,15 @@ const (
 
 // Config configures a Server.
 type Config struct {
-	// Listen is the address of the UDP and the TCP port.
-	Listen netip.AddrPort
+	// Listen is the host and the number of both the UDP and the TCP port.
+	Listen string
 	// PublicAddresses are those at which senders reach Listen, if they are not the host's own.
 	PublicAddresses []netip.Addr
 	Accept          push.AcceptFunc
-	Logger          *slog.Logger
+	// RunPush calls accepted.Run.
+	RunPush func(ctx context.Context, accepted push.Session, client net.Addr, input *source.Input)
+	// OnRefusal is called for each offer that starts no session.
+	OnRefusal func(client net.Addr, err error)
 }
 
 // Server is the WHIP endpoint. Mount it at Path and below.
@@ -69,9 +71,8 @@ type Statistics struct {
 func New(config Config) (*Server, error) {
 	transport, err := openTransport(config.Listen, config.PublicAddresses)
 	if err != nil {
-		return nil, fmt.Errorf("open the WebRTC port: %w", err)
+		return nil, err
 	}
-	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, transport: transport, routes: http.NewServeMux(), sessions: map[string]*session{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, path := range []string{Path, Path + "/{$}", Path + "/{secret}"} {

@@ -106,14 +106,14 @@ func (s *session) answerOffer(offer string) (string, error) {
 	}
 }
 
-// run passes the session's media to its camera until either ends.
-func (s *session) run() {
+// start returns the session's media as a source's input, which ends with the session.
+func (s *session) start() *source.Input {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.readers.Go(s.watchPath)
-	s.mutex.Unlock()
-	s.cancel(s.camera.Run(s.ctx, source.NewRTPInput(source.RTPInputConfig{
+	return source.NewRTPInput(source.RTPInputConfig{
 		Name: "whip", Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
-	})))
+	})
 }
 
 // close waits for the session's goroutines.

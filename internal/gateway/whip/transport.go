@@ -38,19 +38,19 @@ type transport struct {
 	tcp      ice.TCPMux
 }
 
-// openTransport listens on address, which may be unspecified. publicAddresses replace the local ones in candidates.
-func openTransport(address netip.AddrPort, publicAddresses []netip.Addr) (*transport, error) {
+// openTransport listens on each interface if the host of listen is unspecified. publicAddresses replace the local ones in candidates.
+func openTransport(listen string, publicAddresses []netip.Addr) (*transport, error) {
 	// pion logs each datagram of a stranger, which would let anyone fill the log.
 	silentLog := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
-	isListenIP := func(ip net.IP) bool {
-		local, _ := netip.AddrFromSlice(ip)
-		return local.Unmap() == address.Addr() || address.Addr().IsUnspecified() && local.IsGlobalUnicast()
-	}
-	listener, err := net.Listen("tcp", address.String())
+	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return nil, err
 	}
-	udp, err := ice.NewMultiUDPMuxFromPort(listener.Addr().(*net.TCPAddr).Port, ice.UDPMuxFromPortWithLoopback(),
+	address := listener.Addr().(*net.TCPAddr)
+	isListenIP := func(ip net.IP) bool {
+		return ip.Equal(address.IP) || address.IP.IsUnspecified() && ip.IsGlobalUnicast()
+	}
+	udp, err := ice.NewMultiUDPMuxFromPort(address.Port, ice.UDPMuxFromPortWithLoopback(),
 		ice.UDPMuxFromPortWithIPFilter(isListenIP), ice.UDPMuxFromPortWithReadBufferSize(udpReadBufferBytes),
 		ice.UDPMuxFromPortWithLogger(silentLog.NewLogger("udp")))
 	if err == nil && len(udp.GetListenAddresses()) == 0 {

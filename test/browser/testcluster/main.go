@@ -145,6 +145,8 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	case "getAccess":
 		config := f.cluster.ClientConfig()
 		return map[string]any{"addresses": config.Addresses, "token": config.Token, "ingestAddresses": f.ingestAddresses}, nil
+	case "drawAddress":
+		return f.cluster.DrawAddress(), nil
 	case "startRTSPRelay":
 		return startRTSPRelay()
 	case "killNode":
