@@ -37,6 +37,8 @@ type testCluster struct {
 	partitioned          *testNode
 	unreachable          *testNode
 	lacksQuorum          bool
+	// reachedByAll is what each node's heartbeats list as reachable.
+	reachedByAll []mesh.NodeID
 
 	// The remaining fields record effects.
 	replies   [][]byte
@@ -102,7 +104,7 @@ func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Inst
 func (n *testNode) ListNodeStates() (peers []mesh.PeerState) {
 	for _, other := range n.cluster.nodes {
 		if other != n {
-			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: other != n.cluster.unreachable})
+			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: other != n.cluster.unreachable, Reaches: n.cluster.reachedByAll})
 		}
 	}
 	return peers

@@ -29,6 +29,9 @@ func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
 		if s.findHealth(member) != nil {
 			return member.Node
 		}
+		if s.isBehindCutLink(member.Node) {
+			break
+		}
 	}
 	return 0
 }
@@ -76,6 +79,7 @@ func (s *Shard) observeNodes() {
 		if node.IsLate {
 			lateCount++
 		}
+		s.observeAbsence(node)
 	}
 	s.missesMostNodes = 2*lateCount > linkCount+1
 }

@@ -37,6 +37,7 @@ type Shard struct {
 	lacksQuorum   bool
 	// missesMostNodes is set while most of the linked nodes are late or unreachable.
 	missesMostNodes bool
+	absences        map[mesh.NodeID]*absence
 
 	// records holds the record of every camera of this shard, by getRecordIndex.
 	records media.CameraMap[record.Record]
@@ -72,6 +73,7 @@ func newShard(g *Group, index int) *Shard {
 		group:           g,
 		config:          config,
 		self:            config.Network.Self(),
+		absences:        map[mesh.NodeID]*absence{},
 		outboxes:        map[outboxKey]*outbox{},
 		unknownKeyLimit: rate.NewLimiter(unknownKeyHellosPerSecond, unknownKeyHellosPerSecond),
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -91,4 +92,15 @@ func TestSessionOutlastsTheWaitForTheEarlierConfiguration(t *testing.T) {
 	c.runFor(batchInterval)
 	assert.True(t, a.hasSession())
 	assert.Len(t, c.published, int(a.next-first))
+}
+
+// Resets would hold the agent at a member that will not take over.
+func TestMemberFallsSilentWhileOthersHearTheOwner(t *testing.T) {
+	c := newStandbyCluster(t)
+	c.unreachable, c.reachedByAll = c.owner, []mesh.NodeID{c.owner.member.Node}
+	require.Equal(t, 1, c.countReplies(c.key))
+	c.runFor(cutLinkDelay)
+	assert.Zero(t, c.countReplies(c.key))
+	c.reachedByAll = nil
+	assert.Equal(t, 1, c.countReplies(c.key))
 }
