@@ -102,10 +102,6 @@ func (s *stream) findFollower(member mesh.Member) *follower {
 }
 
 func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *follower, m *message) {
-	if m.kind == typeReady {
-		r.handleReady(now, s, f, &m.position)
-		return
-	}
 	if !s.isRecovered {
 		return // The first probe has the follower repeat its reports.
 	}

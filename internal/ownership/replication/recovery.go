@@ -14,13 +14,17 @@ const (
 	recoveryTimeout = 500 * time.Millisecond
 	// fetchTimeout is how long new live frames wait for the earlier ones that only a follower has.
 	fetchTimeout = 200 * time.Millisecond
-	// maxEarlyMessages has room for a ready of each follower, or for a fetch and the probes of the owner.
+	// maxEarlyMessages has room for a ready of each other member, or for a fetch and the probes of the owner.
 	maxEarlyMessages = 4
 )
 
 // recoveryState is how an owner finds where the live sequences continue, before it grants a session or sends a frame.
 type recoveryState struct {
 	isRecovered bool
+	// hasFollowerPosition says that a follower of this epoch has reported.
+	hasFollowerPosition bool
+	// awaitedMembers are those whose positions could still complete this one.
+	awaitedMembers []mesh.Member
 	// partialCount counts the members, this one included, whose positions have coveragePartial.
 	partialCount uint8
 	// recoveryDeadline is media.Never while an earlier configuration may be running.
@@ -46,19 +50,31 @@ func (r *Replicator) startOwnership(s *stream, former *record.Record) {
 	}
 	s.followers = s.followerArray[:0]
 	for _, member := range s.record.ListMembers()[1:] {
-		// In a configuration's first epoch, a follower can only add what it knows of the preceding one.
-		isAwaited := s.record.EpochIndex > 0 || s.coverage == coveragePartial && former.HasMember(member)
-		s.followers = append(s.followers, follower{member: member, isPositionAwaited: isAwaited})
+		s.followers = append(s.followers, follower{member: member})
+		if s.record.EpochIndex > 0 {
+			s.awaitedMembers = append(s.awaitedMembers, member)
+		}
 	}
+	if s.coverage == coveragePartial {
+		s.awaitedMembers = append(s.awaitedMembers, former.ListMembers()...)
+	}
+	s.removeAwaitedMember(r.config.Self)
 }
 
-// handleReady takes the position that a follower had when it promised the epoch.
-func (r *Replicator) handleReady(now media.Instant, s *stream, f *follower, reported *position) {
-	switch {
-	case s.isRecovered && !f.isSynchronized:
+// removeAwaitedMember reports whether member was awaited.
+func (s *stream) removeAwaitedMember(member mesh.Member) bool {
+	count := len(s.awaitedMembers)
+	s.awaitedMembers = slices.DeleteFunc(s.awaitedMembers, func(awaited mesh.Member) bool { return awaited == member })
+	return len(s.awaitedMembers) < count
+}
+
+// handleReady takes the position that a follower, or a member of the preceding configuration, had when it applied the epoch.
+func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member, reported *position) {
+	switch f := s.findFollower(from); {
+	case s.isRecovered && f != nil && !f.isSynchronized:
 		r.sendProbe(now, s, f)
-	case !s.isRecovered && !f.hasReported:
-		f.hasReported, f.isPositionAwaited = true, false
+	case s.removeAwaitedMember(from):
+		s.hasFollowerPosition = s.hasFollowerPosition || f != nil
 		s.mergePosition(reported)
 		if reported.coverage == coveragePartial {
 			s.partialCount++
@@ -76,9 +92,8 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 		return
 	}
 	// The other two members may have served the earlier epochs of this configuration without this one.
-	hasSecondMember := s.record.EpochIndex == 0 || slices.ContainsFunc(s.followers, func(f follower) bool { return f.hasReported })
-	switch isCovered := s.coverage == coverageComplete && hasSecondMember; {
-	case !isCovered && now < s.recoveryDeadline && slices.ContainsFunc(s.followers, func(f follower) bool { return f.isPositionAwaited }):
+	switch isCovered := s.coverage == coverageComplete && (s.record.EpochIndex == 0 || s.hasFollowerPosition); {
+	case !isCovered && now < s.recoveryDeadline && len(s.awaitedMembers) > 0:
 		return
 	case !isCovered:
 		r.discardSubmitted(s)
@@ -89,7 +104,7 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 		s.lastLive = s.lastAccepted
 		r.fetchHistory(now, s)
 	}
-	s.isRecovered = true
+	s.isRecovered, s.awaitedMembers = true, nil
 	if r.emitEvent(s, EventEpochStarted, media.SequenceRange{}); s.firstOwnedEpoch < s.record.Epoch {
 		r.continueLedger(s)
 	}

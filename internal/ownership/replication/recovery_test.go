@@ -141,3 +141,17 @@ func TestOwnerThatGetsNoSecondPositionIssuesANewIncarnation(t *testing.T) {
 	assert.False(t, c.first.CanSubmit(watchedCamera, 1))
 	assert.Equal(t, media.NewIncarnation(nextFirstEpoch, 0), c.first.grantIncarnation(t, 1, firstIncarnation))
 }
+
+func TestDepartingMemberGivesTheOwnerItsSecondPosition(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.submitLive(t, 0, 1)
+	c.deliverMessages()
+	// Both followers' nodes have new processes in the next configuration.
+	next := c.newConfiguration(nextFirstEpoch)
+	next.Replica.Process++
+	next.Standby.Process++
+	c.applyConfiguration(next, c.third, c.first)
+	c.deliverMessages()
+	assert.True(t, c.first.CanSubmit(watchedCamera, 1))
+	assert.Equal(t, firstIncarnation, c.first.grantIncarnation(t, 1, firstIncarnation))
+}

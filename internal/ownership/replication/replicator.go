@@ -62,11 +62,14 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 
 // dispatchMessage takes a message of the running epoch.
 func (r *Replicator) dispatchMessage(now media.Instant, s *stream, from mesh.Member, m *message) {
-	if f := s.findFollower(from); f != nil {
+	switch f := s.findFollower(from); {
+	case s.isOwner && m.kind == typeReady:
+		r.handleReady(now, s, from, &m.position)
+	case f != nil:
 		r.handleFollowerMessage(now, s, f, m)
-	} else if !s.isOwner && from == s.record.Owner {
+	case !s.isOwner && from == s.record.Owner:
 		r.handleOwnerMessage(now, s, m)
-	} else {
+	default:
 		r.statistics.StaleMessages++
 	}
 }

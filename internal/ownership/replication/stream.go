@@ -85,6 +85,10 @@ func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWa
 	s := r.streams.Get(current.Camera)
 	switch {
 	case !current.HasMember(r.config.Self):
+		if s.canContinueIn(current) && s.record.HasStandby() && current.IsAssigned() {
+			// The new configuration may have no second member of this one.
+			r.startEpoch(now, s, current)
+		}
 		r.RemoveCamera(current.Camera)
 		return
 	case s != nil && s.record.Configuration == current.Configuration:
@@ -100,11 +104,15 @@ func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWa
 	r.advanceRecovery(now, s)
 }
 
+// canContinueIn is false for a nil stream, and after a skipped or unsealed configuration, whose frames this process has not seen.
+func (s *stream) canContinueIn(next *record.Record) bool {
+	return s != nil && next.Follows(s.record.Configuration) && !next.IsUnsealed(s.record.Epoch) && s.record.KeyGeneration == next.KeyGeneration
+}
+
 // startEpoch returns the stream of the record's epoch, which is previous if that can continue.
 func (r *Replicator) startEpoch(now media.Instant, previous *stream, current *record.Record) *stream {
 	s := previous
-	// After a skipped or unsealed configuration, viewers may have frames that this process has not seen.
-	if s != nil && current.Follows(s.record.Configuration) && !current.IsUnsealed(s.record.Epoch) && s.record.KeyGeneration == current.KeyGeneration {
+	if s.canContinueIn(current) {
 		r.Seal(current.Camera)
 		r.inheritFrames(s, current)
 	} else {

@@ -19,8 +19,6 @@ type follower struct {
 	isSynchronized bool
 	// isProbed is set from a probe until the next answer.
 	isProbed bool
-	// hasReported says that the recovery has the follower's position, and isPositionAwaited that it could still use it.
-	hasReported, isPositionAwaited bool
 }
 
 func (f *follower) isAnswerDue() bool {
