@@ -70,10 +70,23 @@ func (p *process) checkUpdate(update coordinator.Update) {
 	case previous != nil && applied.Epoch > previous.Epoch && applied.EpochIndex > 0 && applied.HasMember(p.self):
 		s.writeTrace("node %d promises epoch %d of camera %d", p.self.Node, applied.Epoch, c.id)
 	}
+	if _, hasEnded := c.endedAt[applied.Epoch]; hasEnded && c.countPromises(applied.Configuration) > 1 {
+		s.reportViolation("unfenced_epoch", "camera %d: two members have promised epoch %d after its end", c.id, applied.Epoch)
+	}
 	if onPromise := c.onPromise; onPromise != nil && previous != nil && applied.Epoch > previous.Epoch && applied.HasMember(p.self) {
 		c.onPromise = nil
 		onPromise(p.node)
 	}
+}
+
+// countPromises returns the number of running members whose promise is exactly the epoch of roles.
+func (c *camera) countPromises(roles record.Configuration) (count int) {
+	for _, member := range roles.ListMembers() {
+		if p := c.sim.getNode(member.Node).process; p != nil && p.self == member && p.getLowestOpenEpoch(c.id) == roles.Epoch {
+			count++
+		}
+	}
+	return count
 }
 
 // findConfiguration returns the roles of epoch, or the zero value if no committed configuration reserves it.

@@ -16,6 +16,7 @@ var memberFaults = []fault{
 	{"isolate two members", 4, func(s *Simulation, _ *node) func() { return s.isolateNodes(s.drawMembers(2)...) }},
 	{"hide records from two members", 4, func(s *Simulation, _ *node) func() { return s.hideRecords(s.drawMembers(2)) }},
 	{"change key without two members", 3, (*Simulation).changeKeyWithoutTwoMembers},
+	{"edit often without two members", 3, (*Simulation).editWithoutTwoMembers},
 	{"remove members", 2, (*Simulation).removeMembers},
 	{"restart member at once", 3, (*Simulation).restartMember},
 
@@ -27,6 +28,7 @@ var memberFaults = []fault{
 	{"fault without quorum", 6, (*Simulation).failWithoutQuorum},
 	{"lose messages", 3, func(s *Simulation, _ *node) func() { return raiseCounters(&s.messageLosses) }},
 	{"stall hosts", 2, (*Simulation).stallHosts},
+	{"report stalls", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.stallReports) }},
 
 	{"device stays with a suspected owner", 5, (*Simulation).pinDeviceToOwner},
 	{"edit", 2, func(s *Simulation, _ *node) func() { s.drawCamera().submitOtherEdit(); return func() {} }},
@@ -119,6 +121,15 @@ func (s *Simulation) changeKeyWithoutTwoMembers(*node) func() {
 	end := s.hideRecords(c.drawMembers(2))
 	c.changeKey()
 	return end
+}
+
+// editWithoutTwoMembers replaces a configuration several times in a row, while the first one goes on serving.
+func (s *Simulation) editWithoutTwoMembers(*node) func() {
+	c := s.drawCamera()
+	for range 3 {
+		s.scheduleAfter(s.drawDuration(0, time.Second), c.submitOtherEdit)
+	}
+	return s.hideRecords(c.drawMembers(2))
 }
 
 // removeMembers kills one or two members, and removes them from the cluster when the fault ends. At least three nodes remain.

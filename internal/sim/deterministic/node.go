@@ -27,7 +27,7 @@ type node struct {
 	sendDelay  time.Duration
 	lastSendAt media.Instant
 
-	pauses, controlOutages, watchStalls, shardStalls int
+	pauses, controlOutages, watchStalls, shardStalls, stallReports int
 }
 
 func newNode(s *Simulation, index int) *node {

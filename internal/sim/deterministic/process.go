@@ -205,6 +205,7 @@ func (p *process) updateHealth() {
 	health := mesh.Health{
 		DiskFull:    stored.Full,
 		DiskStalled: stored.Stalled || isStalled,
+		Stalling:    p.node.stallReports > 0,
 		Stopping:    p.isStopping,
 		LacksQuorum: p.lacksQuorum,
 		Degraded:    p.sim.degradedNode == p.node,
