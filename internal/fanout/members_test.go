@@ -152,6 +152,17 @@ func TestSubscriptionOutlastsATakeover(t *testing.T) {
 	})
 }
 
+func TestReplacedMemberGetsFramesFromItsSourceAtOnce(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewer := openViewer(c.Hubs[3], fanout.Subscription{})
+		replicateFrames(c, 1, 0, 10, 1, 2, 3)
+		c.SetMembers(camera, 10, 1, 2, 6)
+		replicateFrames(c, 10, 10, 12, 1, 2, 6)
+		requireFrames(t, viewer, 0, 0, 12)
+	})
+}
+
 func TestViewerOfAFailedSiteResumesFromAMemberWithoutViewers(t *testing.T) {
 	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetMembers(camera, 1, 1, 2, 3)

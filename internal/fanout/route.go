@@ -56,6 +56,8 @@ func (s *stream) setRoute(now media.Instant, next route) {
 	})
 	if s.isOwned() {
 		s.releaseHeldFrames()
+	} else if !s.isMember() {
+		clear(s.accepted.replicatedUntil[:])
 	}
 	s.updateDemand(now)
 	if !s.updateSource(now) && s.upstream != nil {

@@ -232,7 +232,7 @@ test("video goes on through node faults", async (t) => {
   await page.addInitScript(() => {
     const { send } = WebSocket.prototype;
     WebSocket.prototype.send = function (message) {
-      window.servingPort = new URL(this.url).port;
+      if (message.includes("subscribe")) window.servingPort = new URL(this.url).port;
       send.call(this, message);
     };
   });
