@@ -17,6 +17,7 @@ build_package() {
 	local architecture=$1 binary=$2 root=$staging/$1
 	install -D "$binary" "$root/usr/bin/fieldcam"
 	install -D -m 0644 -t "$root/etc/fieldcam" packaging/node.yaml packaging/debian/agent.env
+	install -D -m 0644 -t "$root/etc/fieldcam-gateway" packaging/gateway.yaml
 	install -D -m 0644 -t "$root/usr/lib/systemd/system" packaging/debian/*.service
 	install -D -m 0644 packaging/debian/sysctl.conf "$root/usr/lib/sysctl.d/60-fieldcam.conf"
 	install -D -m 0644 -t "$root/usr/share/doc/fieldcam" CHANGELOG.md docs/*.*

@@ -14,7 +14,7 @@ import (
 func init() { rootCommand.AddCommand(newDemoCommand()) }
 
 func newDemoCommand() *cobra.Command {
-	command := &cobra.Command{Use: "demo", Short: "Run three nodes and six cameras on this machine, and print a link to the console", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "demo", Short: "Run three nodes, a gateway and seven cameras on this machine, and print a link to the console", Args: cobra.NoArgs}
 	directory := command.Flags().String("data-dir", "", "`directory` for the temporary data (default the system's temporary directory)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()

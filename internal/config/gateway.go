@@ -15,7 +15,7 @@ import (
 )
 
 // DefaultGatewayPath is where the package installs a gateway's configuration file.
-const DefaultGatewayPath = "/etc/fieldcam/gateway.yaml"
+const DefaultGatewayPath = "/etc/fieldcam-gateway/gateway.yaml"
 
 // Gateway is the configuration of one gateway. An empty listen address closes its port.
 type Gateway struct {

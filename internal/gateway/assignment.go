@@ -82,12 +82,18 @@ func (g *gateway) applyAssignment(received client.GatewayAssignment, isCurrent b
 		g.workerGroup.Go(func() { g.resumeBacklogs(next) })
 	}
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
 	for id, camera := range next.byID {
 		if camera.URL != "" {
 			g.findOrStartWorker(id)
 		}
 	}
+	g.mutex.Unlock()
+	g.wakeWorkers()
+}
+
+func (g *gateway) wakeWorkers() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	for _, w := range g.workers {
 		wait.Notify(w.wakeUp)
 	}

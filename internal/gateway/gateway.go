@@ -28,7 +28,7 @@ const (
 	requestTimeout = 5 * time.Second
 	// handOverTimeout is how long a gateway that stops waits for the others to take its cameras, and for its backlog to upload.
 	handOverTimeout      = 6 * time.Second
-	handOverPollInterval = 50 * time.Millisecond
+	handOverPollInterval = 100 * time.Millisecond
 )
 
 // gateway is the state of one Run.
@@ -109,8 +109,8 @@ func (g *gateway) waitForHandOver() {
 	if g.reporter.refreshAssignment(ctx) != nil {
 		return
 	}
-	for g.summarizeWorkers().isHandingOver && wait.Sleep(ctx, handOverPollInterval) == nil {
-		continue
+	for isWaiting := true; isWaiting; isWaiting = wait.Sleep(ctx, handOverPollInterval) == nil && g.summarizeWorkers().isHandingOver {
+		g.wakeWorkers()
 	}
 }
 

@@ -111,12 +111,10 @@ func (w *worker) run(ctx context.Context) {
 func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	latest := w.gateway.assignment.Load()
 	assigned := latest.byID[w.id]
-	if latest == w.lostAssignment {
-		assigned.URL = ""
-	}
+	assigned.URL = w.getPullURL(latest)
 	w.followPullURL(assigned)
 	if w.current == nil && w.openCamera(assigned.secretDigest) != nil {
-		return w.tryToEnd(assigned)
+		return w.tryToEnd()
 	}
 	status, err := w.camera.GetStatus()
 	if err != nil {
@@ -126,7 +124,7 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	}
 	summary := workerSummary{backlogBytes: int64(status.BacklogBytes), isHandingOver: status.IsConnected && status.BacklogFrames > status.StuckFrames}
 	if c := w.current; c != nil {
-		summary.sourceCount, summary.isHandingOver = 1, c.hasVideo.Load() && latest.hasPeers
+		summary.sourceCount, summary.isHandingOver = 1, summary.isHandingOver || c.hasVideo.Load()
 		w.configureCamera(c.secretDigest, assigned.delay)
 		w.camera.SetDelayUnknown(!c.isDelayKnown.Load() && assigned.delay == 0)
 		w.notePullResult(c)
@@ -136,10 +134,18 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	w.summary.Store(&summary)
 	if w.current == nil && status.IsFinished {
 		w.closeCamera()
-		return w.tryToEnd(assigned)
+		return w.tryToEnd()
 	}
 	w.startClaimIfDue(ctx, assigned, status)
 	return false
+}
+
+// getPullURL returns "" if this gateway should not pull the camera.
+func (w *worker) getPullURL(latest *assignment) string {
+	if latest == w.lostAssignment || w.gateway.isStopping.Load() && !latest.hasPeers {
+		return ""
+	}
+	return latest.byID[w.id].URL
 }
 
 func (w *worker) followPullURL(assigned assignedCamera) {
@@ -164,12 +170,12 @@ func (w *worker) notePullResult(c *capture) {
 }
 
 // tryToEnd removes a worker whose spool is closed, unless a source is about to need it.
-func (w *worker) tryToEnd(assigned assignedCamera) bool {
+func (w *worker) tryToEnd() bool {
 	g := w.gateway
 	w.summary.Store(&workerSummary{})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if latest := g.assignment.Load(); w.sessionCount > 0 || assigned.URL != "" || latest != w.lostAssignment && latest.byID[w.id].URL != "" {
+	if w.sessionCount > 0 || w.getPullURL(g.assignment.Load()) != "" {
 		return false
 	}
 	delete(g.workers, w.id)

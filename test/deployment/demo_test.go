@@ -55,7 +55,7 @@ func checkDemo(t *testing.T, binary, killedNode string) {
 		assert.Contains(t, output, "Ctrl-C")
 	}, testTimeout, testPollInterval)
 
-	response, err := http.Get(findSubmatch(t, `(http://\S+/\?cameras=1,2,3,4,5,6#\S+)`, output))
+	response, err := http.Get(findSubmatch(t, `(http://\S+/\?cameras=1,2,3,4,5,6,7#\S+)`, output))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)
@@ -69,7 +69,7 @@ func checkDemo(t *testing.T, binary, killedNode string) {
 	require.NoError(t, err)
 	defer apiClient.Close()
 	feeds := watchAllCameras(t, apiClient)
-	require.Len(t, feeds.cameras, 6)
+	require.Len(t, feeds.cameras, 7)
 	feeds.waitForFrames(t, 10)
 	pid, err := strconv.Atoi(findSubmatch(t, killedNode+` +pid (\d+)`, output))
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func checkDemo(t *testing.T, binary, killedNode string) {
 	feeds.waitForFrames(t, 90)
 	positions, err := apiClient.ListPositions(t.Context())
 	require.NoError(t, err)
-	assert.Len(t, positions.Features, 6)
+	assert.Len(t, positions.Features, 7)
 
 	require.NoError(t, demo.Process.Signal(os.Interrupt))
 	require.NoError(t, demo.Wait())

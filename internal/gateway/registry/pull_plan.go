@@ -21,6 +21,8 @@ const returnDelay = 30 * time.Second
 // pullPlan decides which gateways pull a camera. Each node that has the same presences gives the same answer.
 type pullPlan struct {
 	online []onlineGateway
+	// stopping has the gateways that go on pulling only until others have their cameras.
+	stopping []record.GatewayID
 }
 
 type onlineGateway struct {
@@ -55,6 +57,8 @@ func newPullPlan(presences map[record.GatewayID]presence) (plan pullPlan) {
 				gateway.refused[camera] = true
 			}
 			plan.online = append(plan.online, gateway)
+		} else if known.Silence < offlineTimeout {
+			plan.stopping = append(plan.stopping, id)
 		}
 	}
 	return plan
@@ -68,7 +72,7 @@ func computeRank(camera media.CameraID, gateway record.GatewayID) uint64 {
 	return xxhash.Sum64(input[:])
 }
 
-// decidePull reports whether asker pulls camera, and whether another gateway that is online holds it. A holder goes on
+// decidePull reports whether asker pulls camera, and whether another gateway that is running holds it. A holder goes on
 // pulling while its successor connects.
 func (p pullPlan) decidePull(camera media.CameraID, pullURL string, holder, asker record.GatewayID) (shouldPull, hasOtherHolder bool) {
 	ranked := slices.SortedFunc(slices.Values(p.online), func(a, b onlineGateway) int {
@@ -78,12 +82,13 @@ func (p pullPlan) decidePull(camera media.CameraID, pullURL string, holder, aske
 		return slices.IndexFunc(ranked, func(gateway onlineGateway) bool { return gateway.id == id })
 	}
 	holderIndex, askerIndex := findGateway(holder), findGateway(asker)
+	isHolderRunning := holderIndex >= 0 || slices.Contains(p.stopping, holder)
 	switch {
 	case holder == asker:
 		return true, false
 	case askerIndex < 0:
 		return false, false
-	case holderIndex < 0 && holder != 0 && ranked[askerIndex].uptime < offlineTimeout:
+	case !isHolderRunning && holder != 0 && ranked[askerIndex].uptime < offlineTimeout:
 		return false, false // After an outage of the nodes, the holder may be about to report too.
 	}
 	address := parseHostAddress(pullURL)
@@ -95,5 +100,5 @@ func (p pullPlan) decidePull(camera media.CameraID, pullURL string, holder, aske
 	if preferred < 0 && holderIndex < 0 { // Some gateway must report the camera's error.
 		preferred = 0
 	}
-	return preferred == askerIndex, holderIndex >= 0
+	return preferred == askerIndex, isHolderRunning
 }

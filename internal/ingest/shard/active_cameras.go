@@ -83,7 +83,7 @@ func (c *camera) needsReviews() bool {
 	if s := c.session; s != nil && (!c.isDeferred || c.isConnected && !s.isIdle || s.receiver.HasScheduledPacket()) {
 		return true
 	}
-	return len(c.attempts) > 0
+	return len(c.attempts) > 0 || c.uploader != nil
 }
 
 // sweepCameras activates the silent cameras, of the next part of the list, whose state changes with time.

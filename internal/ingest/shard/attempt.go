@@ -34,6 +34,7 @@ type attempt struct {
 	// reportedRecord is the last record that the attempt asked the coordinator to change.
 	reportedRecord *record.Record
 	isAnswered     bool
+	isUploader     bool
 	// session is set if the answer granted one.
 	session *session
 }
@@ -75,8 +76,9 @@ func (c *camera) decideAttempt(a *attempt) {
 	c.wait.extend(c.shard.now, record.Epoch)
 	c.entry.agentEpoch = hello.HighestEpoch
 	format, hasCommonFormat := hello.SelectFormat()
+	a.isUploader = c.entry.isUploaderKey(a.handshake.PublicKey)
 	switch {
-	case record.GetSessionKey() != a.handshake.PublicKey:
+	case record.GetSessionKey() != a.handshake.PublicKey && !a.isUploader:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case record.Revoked:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})
@@ -96,6 +98,8 @@ func (c *camera) decideAttempt(a *attempt) {
 		if c.shard.isOwnerLate(c.entry) && c.shard.now.Sub(c.lastHelloAt) < recentHelloAge {
 			c.requestChange(a, coordinator.Report{IsOwnerMissed: true})
 		}
+	case a.isUploader:
+		c.admitAttempt(a, format)
 	case c.mayReplaceSession(hello) && c.isFenced(hello.Spool):
 		if !record.KnowsSpool(hello.Spool) { // Only a listed spool can be approved.
 			c.requestChange(a, coordinator.Report{Spool: hello.Spool})
@@ -115,7 +119,11 @@ func (c *camera) decideAttempt(a *attempt) {
 // admitAttempt grants a if the current epoch can, and otherwise asks for one that can.
 func (c *camera) admitAttempt(a *attempt, format uint8) {
 	record, hello := c.entry.record, a.handshake.Hello
-	grant, err := c.shard.replicator.GrantSession(c.id, hello)
+	grantSession := c.shard.replicator.GrantSession
+	if a.isUploader {
+		grantSession = c.shard.replicator.GrantUpload
+	}
+	grant, err := grantSession(c.id, hello)
 	if required, ok := errors.AsType[replication.EpochTooLowError](err); ok {
 		c.requestChange(a, coordinator.Report{MinEpoch: required.MinEpoch})
 	}
@@ -126,10 +134,10 @@ func (c *camera) admitAttempt(a *attempt, format uint8) {
 	if err != nil {
 		return
 	}
-	if !record.KnowsSpool(hello.Spool) {
+	if !record.KnowsSpool(hello.Spool) && !a.isUploader {
 		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
 	}
-	c.grantAttempt(a, negotiatedParameters{hello, grant, format})
+	c.grantAttempt(a, negotiatedParameters{hello, grant, format, a.handshake.PublicKey})
 }
 
 // requestChange sends report once per attempt and record.

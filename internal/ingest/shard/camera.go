@@ -31,6 +31,8 @@ type camera struct {
 	id       media.CameraID
 	attempts []*attempt
 	session  *session
+	// uploader is nil unless a gateway that has lost the camera is sending its backlog.
+	uploader *session
 	shard    *Shard
 	entry    *entry
 
@@ -57,11 +59,12 @@ func (s *Shard) getOrCreateCamera(e *entry) *camera {
 }
 
 func (c *camera) isUnused() bool {
-	return c.session == nil && len(c.attempts) == 0 && c.shard.now.Sub(max(c.lastContactAt, c.lastHelloAt)) > unusedTimeout
+	return c.session == nil && c.uploader == nil && len(c.attempts) == 0 && c.shard.now.Sub(max(c.lastContactAt, c.lastHelloAt)) > unusedTimeout
 }
 
 func (s *Shard) removeCamera(c *camera) {
 	c.endSession()
+	c.endUploader()
 	c.setConnected(false)
 	c.entry.camera = nil
 	c.deactivate()
@@ -86,14 +89,20 @@ func (c *camera) handleData(d *datagram) bool {
 		if a.session == nil {
 			continue
 		}
-		if packet, err := a.session.keys.Decrypt(s.plaintext[:], d.data); err == nil {
+		if packet, err := a.session.keys.Decrypt(s.plaintext[:], d.data); err == nil && a.isUploader {
+			c.startUploader(a)
+			if c.reviewUploader(); c.uploader != nil { // The record may have changed since the grant.
+				c.uploader.handleUploaderPacket(d, packet)
+			}
+			return true
+		} else if err == nil {
 			c.startSession(a.session)
 			a.session.handlePacket(d, packet)
 			c.applyPolicy()
 			return true
 		}
 	}
-	return false
+	return c.handleUploaderData(d)
 }
 
 func (c *camera) startSession(next *session) {
@@ -137,6 +146,7 @@ func (c *camera) handleEvent(event replication.Event) {
 	if isAffected(c.session) {
 		c.session.reportOutcome(event)
 	}
+	c.reportToUploader(event)
 	// A Welcome promised acknowledgements for the frames that it listed as held.
 	for _, a := range c.attempts {
 		if isAffected(a.session) {
@@ -147,15 +157,20 @@ func (c *camera) handleEvent(event replication.Event) {
 
 func (c *camera) runTimers() {
 	c.deadline = c.advanceAttempts()
-	if c.session == nil {
+	c.sendSessionPackets(c.session)
+	c.sendSessionPackets(c.uploader)
+}
+
+func (c *camera) sendSessionPackets(session *session) {
+	if session == nil {
 		return
 	}
 	// An ack must cover every datagram that arrived before its time, or the agent takes the rest for lost.
 	switch s := c.shard; {
 	case !c.isDeferred:
-		c.deadline = min(c.deadline, c.session.sendPackets(s.now))
+		c.deadline = min(c.deadline, session.sendPackets(s.now))
 	case s.batch.hasPassed(c.id):
-		c.deadline = min(c.deadline, c.session.sendPackets(s.batch.closedAt))
+		c.deadline = min(c.deadline, session.sendPackets(s.batch.closedAt))
 	default:
 		c.deadline = s.now
 	}

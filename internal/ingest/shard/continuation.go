@@ -45,7 +45,7 @@ func (s *session) isOutdated() bool {
 	c := s.camera
 	record, replicator := c.entry.record, c.shard.replicator
 	return !replicator.CanSubmit(c.id, s.grant.Epoch) || !slices.Equal(record.Withheld, s.grant.Withheld) ||
-		s.grant.Provisional != (record.EnrolledSpool != s.hello.Spool) || c.isFenced(s.hello.Spool) ||
+		s.grant.Provisional != (record.EnrolledSpool != s.hello.Spool) || c.isFenced(s.hello.Spool) || s.publicKey != record.GetSessionKey() ||
 		!s.canContinue() && (record.Epoch != s.grant.Epoch || replicator.Status(c.id).IsSealed)
 }
 

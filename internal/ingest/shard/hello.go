@@ -54,7 +54,7 @@ func (s *Shard) takeRateToken(limiter *rate.Limiter) bool {
 
 // handleHello does the checks that need no public-key operation, and queues the Hello for the rest.
 func (s *Shard) handleHello(e *entry, d *datagram) {
-	if e == nil || !wire.VerifyHelloMAC(d.data, e.record.GetSessionKey()) {
+	if e == nil || !e.verifyHelloMAC(d.data) {
 		s.queueHello(d, nil, s.takeRateToken(s.unknownKeyLimit))
 		return
 	}
@@ -121,7 +121,7 @@ func (s *Shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 	refusal := wire.RefusalWrongKey
 	if e := s.findEntry(hello.header.Camera); e == nil {
 		refusal = wire.RefusalUnknownCamera
-	} else if e.record.GetSessionKey() == handshake.PublicKey {
+	} else if e.record.GetSessionKey() == handshake.PublicKey || e.isUploaderKey(handshake.PublicKey) {
 		s.group.CountDrops(DropUnauthenticated, 1)
 		return
 	}

@@ -51,6 +51,7 @@ func (c *camera) sendPriorityHint(edge mesh.NodeID) {
 
 // applyPolicy ends an outdated session. Otherwise it sets the session's priority and credit from its viewers and the load.
 func (c *camera) applyPolicy() {
+	c.reviewUploader()
 	if c.endOutdatedSession(); c.session == nil {
 		return
 	}

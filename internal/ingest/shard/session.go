@@ -13,9 +13,10 @@ const noticeInterval = 10 * time.Second
 
 // negotiatedParameters are what a handshake has settled.
 type negotiatedParameters struct {
-	hello  wire.Hello
-	grant  replication.Grant
-	format uint8
+	hello     wire.Hello
+	grant     replication.Grant
+	format    uint8
+	publicKey wire.PublicKey
 }
 
 // session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
@@ -53,22 +54,27 @@ func newSession(c *camera, keys *wire.Session, t negotiatedParameters) *session 
 	}
 }
 
-func (s *session) handlePacket(d *datagram, packet wire.Packet) {
+func (s *session) receiveFrames(d *datagram, packet wire.Packet) {
 	c := s.camera
 	if s.keys.IsNewest(packet) {
 		s.routes[packet.Path] = d.route
 	}
-	c.lastContactAt = c.shard.now
 	c.scheduleTimers()
 	if err := s.receiver.HandlePacket(d.arrivedAt, packet); err != nil {
 		c.shard.group.CountDrops(DropMalformed, 1)
 	}
 	for index := range c.shard.deliveries {
 		s.setIdle(false)
+		c.shard.deliveries[index].Live = c.shard.deliveries[index].Live && s != c.uploader
 		s.submitFrame(&c.shard.deliveries[index])
 		c.shard.deliveries[index].ReleasePayload()
 	}
 	c.shard.deliveries = truncate(c.shard.deliveries)
+}
+
+func (s *session) handlePacket(d *datagram, packet wire.Packet) {
+	s.camera.lastContactAt = s.camera.shard.now
+	s.receiveFrames(d, packet)
 	message := s.receiver.Message()
 	if heartbeat, isHeartbeat := wire.ParseHeartbeat(message); isHeartbeat {
 		s.handleHeartbeat(heartbeat)

@@ -72,6 +72,12 @@ func (r *Record) GetSessionKey() wire.PublicKey {
 	return r.PublicKey
 }
 
+// GetUploaderKey returns the key whose session may send a backlog. There is none while another epoch may serve the holder.
+func (r *Record) GetUploaderKey() (key wire.PublicKey, exists bool) {
+	uploader := r.GetDelegation().Uploader
+	return uploader.PublicKey, uploader.Gateway != 0 && len(r.Unsealed) == 0
+}
+
 // mayServeFormerHolder reports whether an epoch from before the latest move between gateways may still be running.
 func (r *Record) mayServeFormerHolder() bool {
 	return slices.ContainsFunc(r.Unsealed, func(unsealed Configuration) bool { return unsealed.Epoch < r.GetDelegation().MovedAt })

@@ -1,4 +1,4 @@
-// Package demo runs a local cluster with six emulated cameras that send a real H.264 clip.
+// Package demo runs a local cluster with six emulated cameras that send a real H.264 clip, and a gateway that pulls a seventh.
 //
 // Run owns the emulator's goroutines and the cluster's processes, and ends all of them.
 package demo
@@ -58,12 +58,26 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	gateway, err := cluster.AddGateway(ctx, "gateway1")
+	if err != nil {
+		return err
+	}
+	defer gateway.Kill()
+	street, err := StartRTSPCamera(cluster.DrawAddress(), nil)
+	if err != nil {
+		return err
+	}
+	defer street.Close()
+	if err := errors.Join(addStreetCamera(ctx, cluster, street), gateway.Start(ctx)); err != nil {
+		return err
+	}
 	signInURL, err := createWallURL(ctx, cluster)
 	if err != nil {
 		return err
 	}
-	printInstructions(options.Output, cluster, signInURL)
+	printInstructions(options.Output, cluster, gateway, signInURL)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return restartGateway(ctx, options.Output, gateway) })
 	group.Go(func() error { return cameras.Run(ctx, media.Now()) })
 	group.Go(func() error { return restartNodes(ctx, options.Output, cluster, cameras, exits) })
 	return group.Wait()
@@ -131,13 +145,15 @@ func createWallURL(ctx context.Context, cluster *localcluster.Cluster) (string, 
 	return strings.Replace(signInURL, "#", "?cameras="+strings.Join(ids, ",")+"#", 1), err
 }
 
-func printInstructions(output io.Writer, cluster *localcluster.Cluster, signInURL string) {
+func printInstructions(output io.Writer, cluster *localcluster.Cluster, gateway *localcluster.Gateway, signInURL string) {
 	for index, node := range cluster.Nodes() {
 		fmt.Fprintf(output, "  %s  pid %-7d  %s  log %s\n", node.Name, cluster.PID(index), node.BaseURL, node.LogFile)
 	}
+	fmt.Fprintf(output, "  %s  pid %-7d  %s  log %s\n", gateway.Name, gateway.PID(), "http://"+gateway.Settings.HTTPSListen, gateway.LogFile)
 	connection := cluster.ClientConfig()
 	fmt.Fprintf(output, `
 Six cameras are sending, with sound, over emulated modems. The last drives through weak coverage.
+The gateway pulls a fixed camera over RTSP, and takes pushes and callers' links.
 This link signs you in:
 
   %s
@@ -146,6 +162,7 @@ Kill any node (kill -9 %d) and the video goes on. The node returns after %v.
 To try commands such as "fieldcam status" in another terminal:
 
   export FIELDCAM_SERVER=%s FIELDCAM_TOKEN=%s
+  fieldcam camera add "Drone" --push    # prints URLs for ffmpeg or OBS
 
 Press Ctrl-C to stop the demo and delete its data.
 `, signInURL, cluster.PID(0), restartDelay, strings.Join(connection.Addresses, ","), connection.Token)
