@@ -118,14 +118,20 @@ func (c *camera) buildCoreConfig() core.Config {
 				c.refusalCount = 0
 				c.logEpochFileError(c.epochFile.writeEpoch(session.Epoch))
 			},
-			OnRefusal: func(media.Instant, error) {
-				if c.refusalCount++; c.loop.onRefusal != nil {
-					c.loop.onRefusal()
-				}
-			},
+			OnRefusal: c.noteRefusal,
 		},
 		StartDiskJob: c.startDiskJob,
 	}
+}
+
+func (c *camera) noteRefusal(now media.Instant, _ error) {
+	if c.loop.onRefusal == nil {
+		c.refusalCount++
+		return
+	}
+	// The host finds and logs the cause. A node has answered, and the next handshake is due within this time.
+	c.reporter.nextOfflineLogAt = now.Add(2 * contactTimeout)
+	c.loop.onRefusal()
 }
 
 // buildSharedCoreConfig adds the budget and the modems, which only the event loop may use.

@@ -109,10 +109,7 @@ func (h *HostedCamera) applyConfig(now media.Instant) {
 
 // RetryHandshake connects at once if the cluster has refused the latest handshake.
 func (h *HostedCamera) RetryHandshake() {
-	h.runInLoop(func(now media.Instant) {
-		h.camera.refusalCount = 0
-		h.camera.core.RetryHandshake(now)
-	})
+	h.runInLoop(h.camera.core.RetryHandshake)
 }
 
 // Capture runs the source of settings until it ends or ctx does. It fills in the callbacks and the logger, and calls

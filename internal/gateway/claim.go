@@ -98,9 +98,9 @@ func (w *worker) finishClaim(err error) {
 		w.logger.Info("another gateway has taken the camera")
 		w.loseCapture(push.ErrReplaced)
 	case w.current != nil && (apierror.HasCode(err, apierror.Forbidden) || apierror.HasCode(err, apierror.Unauthenticated)):
-		w.logger.Warn("the cluster has withdrawn the camera's secret, or this gateway", "error", err)
+		w.logger.Info("the cluster has withdrawn the camera's secret, or this gateway", "error", err)
 		w.loseCapture(push.ErrRefused)
-	default:
+	case c.delay > workerTick: // An earlier failure may only mean that the assignment is a report old.
 		w.failureLog.Do(func() { w.logger.Warn("cannot claim the camera; its frames stay in the spool", "error", err) })
 	}
 }

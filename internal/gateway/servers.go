@@ -89,7 +89,7 @@ func (g *gateway) runPush(ctx context.Context, accepted push.Session, protocol s
 	g.metrics.connections.WithLabelValues(protocol, "accepted").Inc()
 	logger := g.logger.With("camera_id", accepted.GetCamera(), "protocol", protocol, "client", client.String())
 	logger.Info("a push has started")
-	if err := accepted.Run(ctx, input); err == nil || errors.Is(err, io.EOF) || ctx.Err() != nil {
+	if err := accepted.Run(ctx, input); err == nil || errors.Is(err, io.EOF) || errors.Is(err, push.ErrRefused) || errors.Is(err, push.ErrReplaced) || ctx.Err() != nil {
 		logger.Info("a push has ended")
 	} else {
 		logger.Warn("a push has failed", "error", err)
