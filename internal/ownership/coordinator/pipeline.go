@@ -88,12 +88,20 @@ func (c *Coordinator) startChange(camera *cameraState) {
 		c.reads.queueRead(camera, reason)
 	case next == nil:
 		c.delegateCamera(camera)
-	case len(camera.committedCommands) > 0 && reason == ReasonMetadata: // The edit has just shown a quorum.
-		camera.priority = priorityEdit
+	case c.canOmitRead(camera, reason):
+		camera.priority = min(camera.getPriority(reason), priorityEdit)
 		c.proposeChange(camera)
 	case reason != ReasonHandOver || c.takeHandOverToken(camera):
 		c.reads.queueRead(camera, reason)
 	}
+}
+
+// canOmitRead reports whether somebody waits for a change, and this process has no reason to doubt its quorum. The read is not needed
+// for safety. It keeps a proposal that was planned during an outage from being committed after it.
+func (c *Coordinator) canOmitRead(camera *cameraState, reason Reason) bool {
+	isAwaited := reason == ReasonMetadata && len(camera.committedCommands) > 0 ||
+		reason == ReasonTakeover && camera.isWatched() && !camera.record.HasStandby()
+	return isAwaited && c.view.ReachesMajority() && !c.outage.hasFailed
 }
 
 func (c *Coordinator) finishChange(camera *cameraState) {

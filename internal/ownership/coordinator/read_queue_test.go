@@ -42,11 +42,10 @@ func TestWatchedCamerasAreCommittedBeforeTheOthersAreRead(t *testing.T) {
 	c, now := newCoordinatorWithDeadPartner(cameraCount), newInstant(1)
 	c.Tick(now)
 	open := c.TakeEffects().Requests
-	for range 2 {
-		require.Len(t, open, 1)
-		require.Equal(t, []media.CameraID{cameraCount}, open[0].Cameras)
-		open = c.answerRequest(now, open[0])
-	}
+	require.Len(t, open, 1)
+	require.Equal(t, []media.CameraID{cameraCount}, open[0].Cameras)
+	require.NotNil(t, open[0].Proposals, "a watched camera needs no read")
+	open = c.answerRequest(now, open[0])
 	for len(open) > 0 {
 		require.LessOrEqual(t, len(open), 2)
 		open = append(open[1:], c.answerRequest(now, open[0])...)
