@@ -4,10 +4,6 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// replacementDelay is how long a suspected process remains in configurations. The other two members serve meanwhile, so a
-// stall costs a promise and no commit.
-const replacementDelay = falseSuspicionLimit
-
 // Members are the nodes of one configuration. Standby may be nil. The zero value means that no configuration is possible.
 type Members struct {
 	Owner, Replica, Standby *Node
@@ -74,13 +70,4 @@ func (n *Node) canBeStandbyOf(owner, replica *Node) bool {
 
 func (n *Node) sharesDomainWith(other *Node) bool {
 	return n.Info.FailureDomain != "" && n.Info.FailureDomain == other.Info.FailureDomain
-}
-
-// GetReplacementTime returns the time from which a commit replaces a process of n that is not alive, in a configuration whose
-// other two members serve. A process that another has succeeded cannot return.
-func (n *Node) GetReplacementTime() media.Instant {
-	if n.Reachable || !n.WentSilent {
-		return n.ChangedAt
-	}
-	return n.ChangedAt.Add(replacementDelay + n.SuspicionDelay())
 }

@@ -23,8 +23,8 @@ const (
 	minLoad, maxLoad  = 0.8, 1.15
 	loadTolerance     = 0.08
 	imbalanceDuration = time.Minute
-	// Each plan moves planGain of a node's surplus, because the CPU time shows a move only after seconds.
-	planGain = 0.3
+	// Each plan moves a part of a node's surplus, because the traffic shows a move only after a second, and the CPU time after several.
+	trafficGain, cpuGain = 0.35, 0.06
 	// It moves at most maxShare of the node's traffic, or minItemCount typical cameras or viewers.
 	maxShare     = 0.03
 	minItemCount = 6
@@ -41,6 +41,8 @@ type Flow struct {
 type nodeLoad struct {
 	*Node
 	traffic, load float64
+	// gain is the part of a surplus that one plan moves.
+	gain float64
 }
 
 // planner balances one kind of traffic.
@@ -70,8 +72,10 @@ func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nod
 	if meanTraffic == 0 {
 		return nil, 0
 	}
+	meanUsedCores := meanUtilization * meanCores
 	for index, node := range nodes {
-		nodes[index].load = (node.Load.GetUtilization()*meanCores + trafficCores*node.traffic/meanTraffic) / (meanUtilization*meanCores + trafficCores)
+		nodes[index].load = (node.Load.GetUtilization()*meanCores + trafficCores*node.traffic/meanTraffic) / (meanUsedCores + trafficCores)
+		nodes[index].gain = (cpuGain*meanUsedCores + trafficGain*trafficCores) / (meanUsedCores + trafficCores)
 	}
 	return nodes, meanTraffic
 }
@@ -108,7 +112,7 @@ func divideSurplus(own *Node, nodes []nodeLoad, meanTraffic float64, canTake fun
 	}
 	for _, node := range nodes {
 		if node.load < 1 && ownLoad-node.load > loadTolerance && !node.Health.Overloaded && !node.IsLate && canTake(node.Node) {
-			amount := planGain * (ownLoad - 1) * (1 - node.load) / totalDeficit * meanTraffic
+			amount := node.gain * (ownLoad - 1) * (1 - node.load) / totalDeficit * meanTraffic
 			flows = append(flows, Flow{To: node.Node, Amount: amount, MaxItem: (ownLoad - node.load) * meanTraffic * 2 / 3})
 		}
 	}

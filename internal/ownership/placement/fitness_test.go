@@ -1,0 +1,74 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+func TestHandOverImprovesTheMembers(t *testing.T) {
+	type ids = [3]mesh.NodeID
+	stalling, degraded, stopping, fit := mesh.Health{Stalling: true}, mesh.Health{Degraded: true}, mesh.Health{Stopping: true}, mesh.Health{}
+	for name, test := range map[string]struct {
+		// domains has a letter for each node. The nodes beyond healths are fit.
+		domains           string
+		healths           []mesh.Health
+		isBusy            bool
+		urgency           Urgency
+		current, expected ids
+		// delay counts from the start of the trouble.
+		delay time.Duration
+	}{
+		"fit members":               {domains: "abcd", urgency: UrgencyWatched, current: ids{1, 2, 3}},
+		"stalling owner":            {"abcd", []mesh.Health{stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{2, 3, 1}, 0},
+		"stalling owner, unwatched": {"abcd", []mesh.Health{stalling}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"stalling owner, idle":      {"abcd", []mesh.Health{stalling}, false, UrgencyIdle, ids{1, 2, 3}, ids{}, 0},
+		"stalling owner, all busy":  {"abcd", []mesh.Health{stalling}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
+		"degraded owner, all busy":  {"abcd", []mesh.Health{degraded}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
+		"stopping owner, all busy":  {"abcd", []mesh.Health{stopping}, true, UrgencyIdle, ids{1, 2, 3}, ids{2, 3, 1}, 0},
+		"only the standby is fit":   {"abcd", []mesh.Health{stalling, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 3, 4}, 0},
+		"degraded standby":          {"abcd", []mesh.Health{fit, fit, degraded}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 2, 4}, 0},
+		"degraded standby, unwatched": {
+			"abcd", []mesh.Health{fit, fit, degraded}, false, UrgencyStreaming, ids{1, 2, 3}, ids{}, 0,
+		},
+		"degraded standby of three": {"abc", []mesh.Health{fit, fit, degraded}, false, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
+		"stopping standby of three": {"abc", []mesh.Health{fit, fit, stopping}, false, UrgencyIdle, ids{1, 2, 3}, ids{1, 2}, 0},
+		"missing standby":           {"abac", nil, false, UrgencyIdle, ids{1, 2}, ids{1, 2, 4}, 0},
+		"two domains":               {"abab", nil, false, UrgencyIdle, ids{1, 2}, ids{}, 0},
+		"two domains, stopping":     {"aba", []mesh.Health{stopping}, false, UrgencyIdle, ids{1, 2}, ids{2, 3}, 0},
+		"stall keeps two domains":   {"aba", []mesh.Health{fit, stalling}, false, UrgencyWatched, ids{1, 2}, ids{}, 0},
+		"one domain of two":         {"aab", nil, false, UrgencyIdle, ids{1, 2}, ids{1, 3}, 0},
+	} {
+		domains, troubledAt := strings.Split(test.domains, ""), media.Instant(0).Add(time.Minute)
+		var planned []ids
+		for self := range mesh.NodeID(len(domains)) {
+			view := NewView(mesh.Member{Node: self + 1, Process: 1})
+			observeNodes(view, 0, domains, make([]mesh.Health, len(domains)))
+			observeNodes(view, troubledAt, domains, append(test.healths, fit, fit, fit, fit))
+			for _, node := range view.nodes {
+				if test.isBusy {
+					node.Load = mesh.Load{UsedMillicores: 900, Millicores: 1000}
+				}
+			}
+			current := Members{view.Node(test.current[0]), view.Node(test.current[1]), view.Node(test.current[2])}
+			if next := view.PlanHandOver(1, current, test.urgency, true); next.Owner != nil {
+				chosen := ids{next.Owner.Info.ID, next.Replica.Info.ID}
+				if next.Standby != nil {
+					chosen[2] = next.Standby.Info.ID
+				}
+				planned = append(planned, chosen)
+				assert.Equal(t, test.delay, max(next.DueAt.Sub(troubledAt), 0), name)
+			}
+		}
+		if test.expected == (ids{}) {
+			assert.Empty(t, planned, name)
+		} else {
+			assert.Equal(t, []ids{test.expected}, planned, name)
+		}
+	}
+}
