@@ -43,7 +43,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
 	}
-	handler := s.chooseHandler(e)
+	handler, hasSocketBacklog := s.chooseHandler(e), s.observeSocketDelay(d.arrivedAt)
 	isUnfitEdge := s.isPartitioned || s.isCutOffFromMembers(e) || handler != s.self.Node && s.health.Degraded
 	switch {
 	case header.Type == wire.TypeRouteQuery: // It tests the network, so even a node that can serve nobody answers.
@@ -62,7 +62,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		s.sendReset(&d, wire.ResetPartitioned, 0)
 	case handler == 0 || isUnfitEdge:
 		s.group.CountDrops(DropNoOwner, 1)
-	case kind == mesh.KindUplink && len(d.data) > wire.HelloSize && s.now.Sub(d.arrivedAt) > maxSocketDelay:
+	case kind == mesh.KindUplink && len(d.data) > wire.HelloSize && hasSocketBacklog:
 		s.group.CountDrops(DropQueueFull, 1)
 	default:
 		s.forwardDatagram(handler, kind, &d)
@@ -71,6 +71,17 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 			s.forwardDatagram(e.Replica.Node, kind, &d)
 		}
 	}
+}
+
+// observeSocketDelay reports whether datagrams have been older than maxSocketDelay for that long again. The backlog of a pause of
+// the process is gone sooner.
+func (s *Shard) observeSocketDelay(arrivedAt media.Instant) bool {
+	if s.now.Sub(arrivedAt) <= maxSocketDelay {
+		s.socketBacklogSince = 0
+	} else if s.socketBacklogSince == 0 {
+		s.socketBacklogSince = s.now
+	}
+	return s.socketBacklogSince != 0 && s.now.Sub(s.socketBacklogSince) > maxSocketDelay
 }
 
 func (s *Shard) forwardDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {

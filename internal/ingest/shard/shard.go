@@ -52,6 +52,8 @@ type Shard struct {
 	batch         batch
 	statistics    Statistics
 	observedAt    media.Instant
+	// socketBacklogSince is zero while the socket's datagrams are recent.
+	socketBacklogSince media.Instant
 
 	tokenKey        [32]byte
 	queuedHellos    []queuedHello

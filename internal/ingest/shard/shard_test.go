@@ -57,15 +57,18 @@ func TestWatchedFrameOvertakesTheBatch(t *testing.T) {
 
 func TestEdgeWithASocketBacklogDropsOnlyUnwatchedVideo(t *testing.T) {
 	for name, test := range map[string]struct {
-		demand    media.Demand
-		size      int
-		age       time.Duration
-		isRelayed bool
+		demand media.Demand
+		size   int
+		age    time.Duration
+		// backlogTime is how long the socket's datagrams have been that old.
+		backlogTime time.Duration
+		isRelayed   bool
 	}{
-		"unwatched video":        {0, 1000, maxSocketDelay + PollInterval, false},
-		"recent unwatched video": {0, 1000, maxSocketDelay, true},
-		"unwatched probe":        {0, 10, time.Second, true},
-		"watched video":          {media.DemandWatched, 1000, time.Second, true},
+		"unwatched video":               {0, 1000, maxSocketDelay + PollInterval, maxSocketDelay + PollInterval, false},
+		"unwatched video after a pause": {0, 1000, time.Second, maxSocketDelay, true},
+		"recent unwatched video":        {0, 1000, maxSocketDelay, time.Second, true},
+		"unwatched probe":               {0, 10, time.Second, time.Second, true},
+		"watched video":                 {media.DemandWatched, 1000, time.Second, time.Second, true},
 	} {
 		c := newTestCluster(t)
 		c.demand = test.demand
@@ -75,6 +78,7 @@ func TestEdgeWithASocketBacklogDropsOnlyUnwatchedVideo(t *testing.T) {
 		handledCount := c.owner.Statistics().HandledDatagrams
 		data, err := agent.keys.Encrypt(nil, wire.Packet{Number: 1000, Payload: make([]byte, test.size)})
 		require.NoError(t, err)
+		c.edge.socketBacklogSince = c.now.Add(-test.backlogTime)
 		c.edge.ReceiveDatagram(&udpsocket.Datagram{Data: data, ArrivedAt: c.now.Add(-test.age)})
 		c.runFor(2 * batchInterval)
 		assert.Equal(t, test.isRelayed, c.owner.Statistics().HandledDatagrams > handledCount, name)
