@@ -27,6 +27,9 @@ import (
 // maxQueuedBytes limits the reports that wait for the next update. One that exceeds it is replaced by the next.
 const maxQueuedBytes = 4 << 20
 
+// An update that is minPause late follows a pause, and waits for recoveryTime.
+const minPause, recoveryTime = 10 * time.Millisecond, 30 * time.Millisecond
+
 // Config configures a Service. Every field is required.
 type Config struct {
 	Mesh *mesh.Mesh
@@ -103,11 +106,21 @@ func (s *Service) recordBitrates() {
 
 // Run updates the limits until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, controller.Interval) == nil {
+	for waitForUpdate(ctx) == nil {
 		s.handleMessages()
 		s.updateLimits()
 	}
 	return nil
+}
+
+// waitForUpdate lets the shards recover from a pause of the process, which no limit would have prevented. A node that lacks CPU is
+// still behind after that. See journal/stalling-hosts.md.
+func waitForUpdate(ctx context.Context) error {
+	dueAt := time.Now().Add(controller.Interval)
+	if err := wait.Sleep(ctx, controller.Interval); err != nil || time.Since(dueAt) < minPause {
+		return err
+	}
+	return wait.Sleep(ctx, recoveryTime)
 }
 
 func (s *Service) queueMessage(from mesh.Member, message []byte) {
