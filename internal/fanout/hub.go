@@ -225,13 +225,6 @@ func (h *Hub) Tick(now media.Instant) {
 	}
 }
 
-// isReachedOnlyByPeers reports whether this node's link to node has failed while a node that it reaches can reach it.
-func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
-	links := h.config.Mesh.Links()
-	link, exists := mesh.FindState(links, node)
-	return exists && !link.Reachable && !link.IsConnecting && mesh.IsHeardByPeer(links, node)
-}
-
 func (h *Hub) listStreams() []*stream {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

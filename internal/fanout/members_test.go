@@ -133,6 +133,22 @@ func TestFailedSourceDelaysFramesUntilItIsLate(t *testing.T) {
 	}
 }
 
+func TestViewerIsRedirectedOnlyWithoutARouteThroughTheMembers(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewer := openViewer(c.Hubs[5], fanout.Subscription{})
+		for _, node := range []mesh.NodeID{2, 5} {
+			c.SetLinks(fanouttest.LinkDown, node, 1, 4)
+		}
+		replicateFrames(c, 1, 0, 25, 1, 3)
+		requireFrames(t, viewer, 0, 0, 25)
+		assert.False(t, viewer.NeedsOtherNode())
+		c.SetLinks(fanouttest.LinkDown, 3, 2, 5)
+		time.Sleep(time.Second)
+		assert.True(t, viewer.NeedsOtherNode())
+	})
+}
+
 func TestSubscriptionOutlastsATakeover(t *testing.T) {
 	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetMembers(camera, 1, 1, 2, 3)

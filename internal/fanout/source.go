@@ -122,6 +122,24 @@ func (s *stream) isFitSource(member mesh.NodeID) bool {
 	return member == s.owner || !link.Reachable || link.Hears(s.owner) || !h.sources.isFit(s.owner)
 }
 
+// isServedOnlyByPeers reports whether no frame can come from the owner, directly or through members, while a peer hears it.
+func (s *stream) isServedOnlyByPeers() bool {
+	links := s.hub.config.Mesh.Links()
+	owner, exists := mesh.FindState(links, s.owner)
+	if s.upstream == nil || !exists || owner.Reachable || owner.IsConnecting {
+		return false
+	}
+	source, _ := mesh.FindState(links, s.upstream.node)
+	for _, member := range s.listMembers() {
+		relay, _ := mesh.FindState(links, member)
+		if source.Reachable && relay.Reachable && slices.Contains(relay.Reaches, s.owner) &&
+			(member == s.upstream.node || slices.Contains(source.Reaches, member)) {
+			return false
+		}
+	}
+	return mesh.IsHeardByPeer(links, s.owner)
+}
+
 // updateSource starts, moves or ends the upstream subscription, and reports whether it did.
 func (s *stream) updateSource(now media.Instant) (hasChanged bool) {
 	var current, chosen mesh.NodeID

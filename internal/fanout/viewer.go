@@ -173,13 +173,13 @@ func (v *Viewer) IsOffline(id SubscriptionID) bool {
 	return s.isOffline()
 }
 
-// NeedsOtherNode reports whether this node is unhealthy, or cannot reach the source of a subscribed
+// NeedsOtherNode reports whether this node is unhealthy, or has no route to the owner of a subscribed
 // camera that another node reaches.
 func (v *Viewer) NeedsOtherNode() bool {
 	return v.hub.CheckHealth() != nil || slices.ContainsFunc(v.cursors, func(c *cursor) bool {
 		c.stream.mutex.Lock()
 		defer c.stream.mutex.Unlock()
-		return c.stream.upstream != nil && v.hub.isReachedOnlyByPeers(c.stream.upstream.node)
+		return c.stream.isServedOnlyByPeers()
 	})
 }
 

@@ -27,33 +27,38 @@ import (
 
 const maxConnections = 4
 
-var addresses = []string{"http://localhost:1", "http://localhost:2", "http://localhost:3"}
-
-func listNodes() (nodes []control.NodeInfo) {
-	for index, address := range addresses {
-		nodes = append(nodes, control.NodeInfo{ID: control.NodeID(index + 1), APIURL: address})
-	}
-	return nodes
-}
+const firstAddress = "http://localhost:1"
 
 // fixture is a cluster of handlers on in-memory connections, in virtual time.
 type fixture struct {
 	*fanouttest.Cluster
 	t          *testing.T
 	listeners  map[string]*memoryListener
-	handlers   [4]*live.Handler
-	registries [4]*prometheus.Registry
+	handlers   [7]*live.Handler
+	registries [7]*prometheus.Registry
 	// deniedCamera is the camera that viewers may not see.
 	deniedCamera atomic.Uint32
 	// isDenialStale makes a synchronization end that denial.
 	isDenialStale             atomic.Bool
 	viewCount, endedViewCount atomic.Int64
 	// lacksQuorum is indexed by node.
-	lacksQuorum [4]atomic.Bool
+	lacksQuorum [7]atomic.Bool
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	fanouttest.Run(t, 64<<20, func(t *testing.T, cluster *fanouttest.Cluster) {
+	fanouttest.Run(t, 64<<20, withFixture(test))
+}
+
+func withFixture(test func(*testing.T, *fixture)) func(*testing.T, *fanouttest.Cluster) {
+	return func(t *testing.T, cluster *fanouttest.Cluster) {
+		var addresses []string
+		var nodes []control.NodeInfo
+		for index := range len(cluster.Hubs) {
+			addresses = append(addresses, fmt.Sprint("http://localhost:", index+1))
+			nodes = append(nodes, control.NodeInfo{
+				ID: control.NodeID(index + 1), APIURL: addresses[index], FailureDomain: fmt.Sprint(index % fanouttest.NodeCount),
+			})
+		}
 		f := &fixture{Cluster: cluster, t: t, listeners: map[string]*memoryListener{}}
 		access := live.Access{
 			Authorize: f.authorizeCamera,
@@ -70,7 +75,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		for node, hub := range cluster.Hubs {
 			f.registries[node] = prometheus.NewRegistry()
 			handler := live.NewHandler(live.Config{
-				Mesh: cluster.GetTransport(node), ListNodes: listNodes, Registerer: f.registries[node],
+				Mesh: cluster.GetTransport(node), ListNodes: func() []control.NodeInfo { return nodes }, Registerer: f.registries[node],
 				Hub: hub, Loop: loop, AttachSocket: attachMemorySocket, LacksQuorum: f.lacksQuorum[node].Load,
 				Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
 			})
@@ -92,7 +97,7 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 			assert.Equal(t, f.viewCount.Load(), f.endedViewCount.Load())
 		})
 		test(t, f)
-	})
+	}
 }
 
 func (f *fixture) getStandbyCount(node int) float64 {
@@ -134,7 +139,7 @@ func (f *fixture) newViewer(downlinkKbps int64, tracks ...client.Track) *testVie
 	v := &testViewer{t: f.t}
 	v.link.kbps.Store(downlinkKbps)
 	dial := f.newDialer(&v.link)
-	c, err := client.New(client.Config{Addresses: addresses[:1], DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+	c, err := client.New(client.Config{Addresses: []string{firstAddress}, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		v.dialCount.Add(1)
 		return dial(ctx, network, address)
 	}})

@@ -169,7 +169,7 @@ func TestNoDataFollowsACloseFrame(t *testing.T) {
 func (f *fixture) sendRequests(subprotocol string, requests ...string) *websocket.Conn {
 	var link downlink
 	link.kbps.Store(lanKbps)
-	conn, _, err := websocket.Dial(f.t.Context(), addresses[0], &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
+	conn, _, err := websocket.Dial(f.t.Context(), firstAddress, &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
 		HTTPClient:   &http.Client{Transport: &http.Transport{DialContext: f.newDialer(&link)}},
 		Subprotocols: []string{subprotocol},
 	})

@@ -27,17 +27,19 @@ type standbyCandidates struct {
 }
 
 // listStandbyAddresses returns the base URLs of the working nodes that suit this node's viewers best: those in another failure
-// domain, then those that do not stall, and then those of this subcluster, which exchange heartbeats with this node anyway.
+// domain, then those that do not stall, and then those of this subcluster, which exchange heartbeats with this node anyway. A node that has lost most
+// of its subcluster names the nodes that it has lost: if they work, they call its viewers over, even with no quorum anywhere.
 func (h *Handler) listStandbyAddresses(now media.Instant) []string {
 	if listed := h.standbyCandidates.Load(); listed != nil && now.Sub(listed.listedAt) < refreshInterval {
 		return listed.addresses
 	}
 	nodes, states := h.config.ListNodes(), h.config.Mesh.ListNodeStates()
 	self := findNode(nodes, h.config.Mesh.Self().Node)
+	isInMinority := h.isInMinority()
 	var byRank [8][]string
 	for _, node := range nodes {
 		state, _ := mesh.FindState(states, node.ID)
-		if !isServingViewers(node) || !state.Reachable || state.Health.Degraded || state.Health.Stopping {
+		if !isServingViewers(node) || node.ID == self.ID || state.Reachable == isInMinority || state.Health.Degraded || state.Health.Stopping {
 			continue
 		}
 		rank := 0
@@ -81,7 +83,7 @@ func (h *Handler) canStandBy(primary mesh.NodeID) bool {
 		state, _ := mesh.FindState(states, node.ID)
 		return isServingViewers(node) && state.Reachable && node.GetDomain() != self.GetDomain()
 	}
-	return primary != self.ID && isServingViewers(self) && h.config.Hub.CheckHealth() == nil &&
+	return primary != self.ID && isServingViewers(self) && h.config.Hub.CheckHealth() == nil && !h.isInMinority() &&
 		100*h.connectionCount.Load() <= standbyCapacityPercent*int64(h.config.MaxConnections) &&
 		(findNode(nodes, primary).GetDomain() != self.GetDomain() || !slices.ContainsFunc(nodes, isInOtherDomain))
 }
@@ -92,13 +94,22 @@ func (h *Handler) missesNode(node mesh.NodeID) bool {
 	if state, exists := mesh.FindState(h.config.Mesh.ListNodeStates(), node); !exists || state.Reachable && !state.IsLate {
 		return false
 	}
-	peers, timelyCount := h.config.Mesh.Peers(), 1
+	return h.measureMajority(func(peer *mesh.PeerState) bool { return peer.Reachable && !peer.IsLate }) > 0
+}
+
+func (h *Handler) isInMinority() bool {
+	return h.measureMajority(func(peer *mesh.PeerState) bool { return peer.Reachable }) < 0
+}
+
+// measureMajority returns by how many this node and the peers that satisfy isCounted outnumber the rest of the subcluster.
+func (h *Handler) measureMajority(isCounted func(*mesh.PeerState) bool) int {
+	peers, count := h.config.Mesh.Peers(), 1
 	for index := range peers {
-		if peers[index].Reachable && !peers[index].IsLate {
-			timelyCount++
+		if isCounted(&peers[index]) {
+			count++
 		}
 	}
-	return 2*timelyCount > len(peers)+1
+	return 2*count - len(peers) - 1
 }
 
 // standbyState is that of a connection which a viewer keeps for the failure of its primary node.

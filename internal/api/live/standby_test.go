@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/fanout/fanouttest"
 )
 
@@ -71,6 +72,35 @@ func TestViewerStaysWhenOnlyItsStandbyMissesThePrimary(t *testing.T) {
 				assert.Less(t, feed.takeStatistics().peakPictureAge, 50*time.Millisecond)
 				assert.EqualValues(t, 1, viewer.connectCount.Load())
 			})
+		})
+	}
+}
+
+func TestViewerLeavesACutOffSiteWhileNoNodeHasAQuorum(t *testing.T) {
+	for name, connectsFirst := range map[string]bool{"connected before the cut": true, "connected during it": false} {
+		t.Run(name, func(t *testing.T) {
+			fanouttest.RunSites(t, 64<<20, withFixture(func(t *testing.T, f *fixture) {
+				f.startCamera(1)
+				var feed *testFeed
+				if connectsFirst {
+					feed = f.newViewer(lanKbps).openFeed(1)
+					time.Sleep(5 * time.Second)
+					assert.Zero(t, f.getStandbyCount(4), "the standby is in another site")
+				}
+				for node := range f.lacksQuorum {
+					f.lacksQuorum[node].Store(true)
+				}
+				f.SetLinks(fanouttest.LinkDown, 1, 2, 3, 5, 6)
+				f.SetLinks(fanouttest.LinkDown, 4, 2, 3, 5, 6)
+				time.Sleep(time.Second)
+				if connectsFirst {
+					assert.Less(t, feed.takeStatistics().peakPictureAge, 220*time.Millisecond)
+				} else {
+					feed = f.newViewer(lanKbps).openFeed(1)
+				}
+				time.Sleep(3 * time.Second)
+				assert.Equal(t, client.MarkLive, feed.Mark())
+			}))
 		})
 	}
 }
