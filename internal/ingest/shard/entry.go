@@ -48,10 +48,6 @@ func (s *Shard) findEntry(camera media.CameraID) *entry {
 }
 
 func (s *Shard) applyUpdate(update coordinator.Update) {
-	if update.IsWaiting {
-		s.replicator.Seal(update.Camera)
-		return
-	}
 	s.effects.routes = append(s.effects.routes, update)
 	s.records.Set(s.getRecordIndex(update.Camera), update.Record)
 	e := s.entries.Get(update.Camera)
