@@ -12,15 +12,20 @@ const MESSAGES = {
   unreachable: ["No connection", "This page keeps trying. Check your mobile data or Wi-Fi."],
   unsupported: ["This browser cannot share video", "Open the link in Safari or Chrome."],
 };
-const REFUSED_RETRY_INTERVAL_MS = 1000;
+const CHECK_INTERVAL_MS = 1000;
 
 /** @param {string} selector */
 const find = (selector) => /** @type {HTMLInputElement} */ (document.querySelector(selector));
 
 const devices = new Devices();
-const publisher = new Publisher(devices, showStatus);
+const link = new Link(location.hash.slice(1));
+const publisher = new Publisher(devices, (isLive) => {
+  showStatus(isLive);
+  if (!isLive) checkLink();
+});
 let agency = "";
 let hasEnded = false;
+let isCheckingLink = false;
 /** @type {(() => void) | undefined} */
 let stopPosition;
 
@@ -43,6 +48,16 @@ function endCall(reason) {
   publisher.close();
   devices.close();
   showMessage(reason);
+}
+
+/** Finds out whether video has stopped because the link has ended. A new connection does not wait for the answer. */
+async function checkLink() {
+  if (isCheckingLink) return;
+  isCheckingLink = true;
+  const { state } = await link.request("read");
+  if (state !== "open") endCall(state);
+  await sleep(CHECK_INTERVAL_MS);
+  isCheckingLink = false;
 }
 
 /** @param {boolean} isLive */
@@ -89,11 +104,8 @@ function keepScreenOn() {
   if (!hasEnded && !document.hidden) navigator.wakeLock?.request().catch(() => {});
 }
 
-/**
- * The link is bound only once the camera is open, so it still works in another browser if this one has no access.
- * @param {Link} link
- */
-async function startCall(link) {
+/** The link is bound only once the camera is open, so it still works in another browser if this one has no access. */
+async function startCall() {
   find("#start").disabled = true;
   try {
     await devices.open();
@@ -111,7 +123,7 @@ async function startCall(link) {
   shareLocation(find("#location-consent").checked);
   keepScreenOn();
   document.addEventListener("visibilitychange", keepScreenOn);
-  for (; !hasEnded; await sleep(REFUSED_RETRY_INTERVAL_MS)) {
+  for (; !hasEnded; await sleep(CHECK_INTERVAL_MS)) {
     const { state, push_secret: secret = "" } = await link.request("claim");
     if (state === "open") await publisher.publish(secret);
     else endCall(state);
@@ -119,11 +131,10 @@ async function startCall(link) {
 }
 
 async function openLink() {
-  const link = new Link(location.hash.slice(1));
   const status = await link.request("read", () => showMessage("unreachable"));
   if (status.state !== "open") return endCall(status.state);
   find(".agency").textContent = agency = status.agency;
-  find("#start").onclick = () => startCall(link);
+  find("#start").onclick = startCall;
   find("#stop").onclick = find("#decline").onclick = () => {
     endCall("ended");
     link.request("end");

@@ -6,8 +6,8 @@ const MAX_BITRATE = 1_500_000;
 const CHECK_INTERVAL_MS = 250;
 const CONNECT_TIMEOUT_MS = 10_000;
 /** A gateway sends feedback several times a second. */
-const SILENCE_TIMEOUT_MS = 2500;
-const RETRY_INTERVAL_MS = 300;
+const SILENCE_TIMEOUT_MS = 2000;
+const RETRY_INTERVAL_MS = 500;
 
 /** Reports whether this browser can send H.264, which is what the cluster records. */
 export function canSendH264() {
@@ -37,7 +37,8 @@ export class Publisher {
    * @param {string} secret
    */
   async publish(secret) {
-    for (; !this.#isClosed; await sleep(RETRY_INTERVAL_MS)) {
+    while (!this.#isClosed) {
+      const retryTime = sleep(RETRY_INTERVAL_MS);
       try {
         if (this.#devices.video?.readyState !== "live") await this.#devices.reopenCamera();
         if (!await this.#connect(secret)) return;
@@ -48,6 +49,7 @@ export class Publisher {
         this.#connection?.peer.close();
         if (!this.#isClosed) this.#onLive(false);
       }
+      await retryTime;
     }
   }
 

@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/internal/media/video"
 )
 
-// RTPPacket is a packet of H.264 or Opus from a server that has restored their order and knows the sender's clock.
+// RTPPacket is a packet of video or Opus from a server that has restored their order and knows the sender's clock.
 type RTPPacket struct {
 	*rtp.Packet
 	// Track is media.TrackVideo or media.TrackAudio.
@@ -24,6 +24,7 @@ type RTPPacket struct {
 type RTPInputConfig struct {
 	// Name holds no secret.
 	Name    string
+	Codec   media.VideoCodec
 	Packets <-chan RTPPacket
 	// Sender ends with the connection. Its cause is the input's error.
 	Sender context.Context
@@ -36,7 +37,7 @@ type RTPInputConfig struct {
 // NewRTPInput returns the input of a WebRTC connection.
 func NewRTPInput(config RTPInputConfig) *Input {
 	return &Input{name: config.Name, read: func(ctx context.Context, s *stream) error {
-		reader := rtpReader{stream: s, video: newRTPVideo(s, media.CodecH264)}
+		reader := rtpReader{stream: s, video: newRTPVideo(s, config.Codec)}
 		reader.video.pictures.onPicture = func(picture video.Picture) { config.OnPicture(picture.IsKeyframe, picture.IsDamaged) }
 		defer reader.video.endInput()
 		ctx, cancel := context.WithCancel(ctx)

@@ -56,16 +56,16 @@ func (s *Server) acceptOffer(w http.ResponseWriter, r *http.Request, client net.
 	} else if err != nil {
 		return "", http.StatusServiceUnavailable, err
 	}
-	offer, err := sanitizeOffer(body)
+	parsed, err := parseOffer(body)
 	if err != nil {
 		return "", http.StatusUnprocessableEntity, err
 	}
-	connection, err := s.transport.newPeerConnection()
+	connection, err := s.transport.newPeerConnection(parsed.video.mimeType)
 	if err != nil {
 		return "", http.StatusServiceUnavailable, fmt.Errorf("create a WebRTC connection: %w", err)
 	}
-	created := newSession(s.ctx, connection, camera, &s.counters)
-	if answer, err = created.answerOffer(offer); err == nil && s.startSession(id, created, client) {
+	created := newSession(s.ctx, connection, camera, parsed.video.codec, &s.counters)
+	if answer, err = created.answerOffer(parsed.text); err == nil && s.startSession(id, created, client) {
 		return answer, http.StatusCreated, nil
 	}
 	if created.close(); s.ctx.Err() != nil {

@@ -3,6 +3,7 @@ package whip
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +33,7 @@ import (
 const (
 	validSecret   = "SECRET"
 	frameInterval = 40 * time.Millisecond
+	indexPrefix   = "index of picture"
 	testTimeout   = time.Minute
 )
 
@@ -41,7 +44,7 @@ var encodePictures = sync.OnceValues(func() ([][]byte, error) {
 		"-preset", "ultrafast", "-b:v", "400k", "-x264-params", "aud=1:keyint=infinite:scenecut=0", "-f", "h264", "-").Output()
 	var pictures [][]byte
 	for _, picture := range bytes.Split(stream, delimiter)[1:] {
-		pictures = append(pictures, slices.Concat(delimiter, picture))
+		pictures = append(pictures, picture[1:])
 	}
 	return pictures, err
 })
@@ -140,6 +143,8 @@ func (f *fixture) sendRequest(t *testing.T, method, path, body string, headers .
 type uplink struct {
 	net.PacketConn
 	delay atomic.Int64
+	// dropsResponses drops the answers to ICE's keepalives.
+	dropsResponses atomic.Bool
 	// dropsEvery drops each nth packet of video, if it is not zero.
 	dropsEvery, videoCount, dropCount atomic.Int64
 }
@@ -147,6 +152,8 @@ type uplink struct {
 func (u *uplink) WriteTo(data []byte, address net.Addr) (int, error) {
 	const minVideoBytes, rtpVersion = 300, 2
 	if interval := u.dropsEvery.Load(); interval > 0 && len(data) >= minVideoBytes && data[0]>>6 == rtpVersion && u.videoCount.Add(1)%interval == 0 {
+		u.dropCount.Add(1)
+	} else if isBindingResponse := data[0] == 1 && data[1] == 1; isBindingResponse && u.dropsResponses.Load() {
 		u.dropCount.Add(1)
 	} else if delay := time.Duration(u.delay.Load()); delay == 0 {
 		return u.PacketConn.WriteTo(data, address)
@@ -230,8 +237,21 @@ func (s *sender) writePictures(ctx context.Context, track *webrtc.TrackLocalStat
 		if s.needsKeyframe.Swap(false) {
 			index = 0
 		}
-		_ = track.WriteSample(webrtcmedia.Sample{Data: pictures[index], Duration: frameInterval}) // The server may have closed.
+		_ = track.WriteSample(webrtcmedia.Sample{Data: slices.Concat(buildIndexUnit(count), pictures[index]), Duration: frameInterval}) // The server may have closed.
 	}
+}
+
+// buildIndexUnit returns an SEI NAL unit with unregistered user data, from which readPictureIndex recovers index.
+func buildIndexUnit(index int) []byte {
+	return fmt.Appendf(nil, "\x00\x00\x00\x01\x06\x05%c%s%06d\x80", len(indexPrefix)+6, indexPrefix, index)
+}
+
+func readPictureIndex(t *testing.T, frame source.Frame) int {
+	_, rest, isFound := bytes.Cut(frame.Payload, []byte(indexPrefix))
+	require.True(t, isFound)
+	index, err := strconv.Atoi(string(rest[:6]))
+	require.NoError(t, err)
+	return index
 }
 
 func (s *sender) getCaptureTime(pictureIndex int) media.Instant {

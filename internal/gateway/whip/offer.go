@@ -3,43 +3,73 @@ package whip
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/pion/sdp/v3"
+	"github.com/pion/webrtc/v4"
+
+	"example.com/fieldcam/internal/media"
 )
 
-var errNoVideo = errors.New("the offer sends no H.264 video; set the encoder to H.264")
+var errNoVideo = errors.New("the offer sends no H.264 or H.265 video; set the encoder to one of them")
 
-// sanitizeOffer checks that offer sends one H.264 track and at most one audio track, and removes its candidates. The gateway
-// thus sends only to addresses from which an authenticated binding request has come, and never to one that a client names.
-func sanitizeOffer(offer []byte) (string, error) {
+// videoCodecs is in the order of preference. Every browser decodes H.264.
+var videoCodecs = []videoCodec{{media.CodecH264, webrtc.MimeTypeH264}, {media.CodecH265, webrtc.MimeTypeH265}}
+
+type videoCodec struct {
+	codec    media.VideoCodec
+	mimeType string
+}
+
+// offer is an offer without its candidates. The gateway thus sends only to addresses from which an authenticated binding
+// request has come, and never to one that a client names.
+type offer struct {
+	text  string
+	video videoCodec
+}
+
+// parseOffer checks that text sends one video track and at most one audio track.
+func parseOffer(text []byte) (parsed offer, _ error) {
 	var description sdp.SessionDescription
-	if err := description.Unmarshal(offer); err != nil {
-		return "", fmt.Errorf("parse the offer: %w", err)
+	if err := description.Unmarshal(text); err != nil {
+		return offer{}, fmt.Errorf("parse the offer: %w", err)
 	}
 	isCandidate := func(attribute sdp.Attribute) bool { return attribute.IsICECandidate() }
-	isH264 := func(attribute sdp.Attribute) bool {
-		return attribute.Key == "rtpmap" && strings.Contains(strings.ToUpper(attribute.Value), " H264/")
-	}
 	description.Attributes = slices.DeleteFunc(description.Attributes, isCandidate)
-	sectionCounts, hasVideo := map[string]int{}, false
+	sectionCounts := map[string]int{}
 	for _, section := range description.MediaDescriptions {
 		kind := section.MediaName.Media
 		if sectionCounts[kind]++; sectionCounts[kind] > 1 || !slices.Contains([]string{"video", "audio", "application"}, kind) {
-			return "", fmt.Errorf("the offer has a surplus %.20q section; send one video track and at most one audio track", kind)
+			return offer{}, fmt.Errorf("the offer has a surplus %.20q section; send one video track and at most one audio track", kind)
 		}
 		if _, isSimulcast := section.Attribute("simulcast"); isSimulcast {
-			return "", errors.New("the offer uses simulcast; send one layer")
+			return offer{}, errors.New("the offer uses simulcast; send one layer")
 		}
 		_, isReceiveOnly := section.Attribute(sdp.AttrKeyRecvOnly)
 		_, isInactive := section.Attribute(sdp.AttrKeyInactive)
-		hasVideo = hasVideo || kind == "video" && !isReceiveOnly && !isInactive && slices.ContainsFunc(section.Attributes, isH264)
+		if kind == "video" && !isReceiveOnly && !isInactive {
+			parsed.video = selectVideoCodec(section)
+		}
 		section.Attributes = slices.DeleteFunc(section.Attributes, isCandidate)
 	}
-	if !hasVideo {
-		return "", errNoVideo
+	if parsed.video.mimeType == "" {
+		return offer{}, errNoVideo
 	}
 	sanitized, err := description.Marshal()
-	return string(sanitized), err
+	parsed.text = string(sanitized)
+	return parsed, err
+}
+
+// selectVideoCodec returns the zero value if section has none of videoCodecs.
+func selectVideoCodec(section *sdp.MediaDescription) videoCodec {
+	for _, candidate := range videoCodecs {
+		if slices.ContainsFunc(section.Attributes, func(attribute sdp.Attribute) bool {
+			return attribute.Key == "rtpmap" && strings.Contains(strings.ToUpper(attribute.Value), " "+path.Base(candidate.mimeType)+"/")
+		}) {
+			return candidate
+		}
+	}
+	return videoCodec{}
 }

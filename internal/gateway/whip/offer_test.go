@@ -17,9 +17,18 @@ const (
 )
 
 func TestOfferLosesItsCandidates(t *testing.T) {
-	offer, err := sanitizeOffer([]byte(offerHeader + candidate + videoSection + candidate))
+	parsed, err := parseOffer([]byte(offerHeader + candidate + videoSection + candidate))
 	require.NoError(t, err)
-	assert.Equal(t, offerHeader+videoSection, offer)
+	assert.Equal(t, offerHeader+videoSection, parsed.text)
+}
+
+func TestH265IsSelectedOnlyWithoutH264(t *testing.T) {
+	onlyH265 := strings.Replace(videoSection, "H264", "h265", 1)
+	for section, expected := range map[string]media.VideoCodec{onlyH265: media.CodecH265, onlyH265 + "a=rtpmap:107 H264/90000\r\n": media.CodecH264} {
+		parsed, err := parseOffer([]byte(offerHeader + section))
+		require.NoError(t, err)
+		assert.Equal(t, expected, parsed.video.codec)
+	}
 }
 
 func TestUnusableOfferIsRefusedWithItsReason(t *testing.T) {
@@ -31,16 +40,16 @@ func TestUnusableOfferIsRefusedWithItsReason(t *testing.T) {
 		videoSection + "a=simulcast:send a;b\r\n":                "simulcast",
 		"x=y\r\n": "parse the offer",
 	} {
-		_, err := sanitizeOffer([]byte(offerHeader + sections))
+		_, err := parseOffer([]byte(offerHeader + sections))
 		assert.ErrorContains(t, err, expected, sections)
 	}
 }
 
-func FuzzSanitizeOffer(f *testing.F) {
+func FuzzParseOffer(f *testing.F) {
 	f.Add(offerHeader + videoSection + candidate)
 	f.Fuzz(func(t *testing.T, text string) {
-		if offer, err := sanitizeOffer([]byte(text)); err == nil {
-			require.NotContains(t, offer, "\na=candidate:")
+		if parsed, err := parseOffer([]byte(text)); err == nil {
+			require.NotContains(t, parsed.text, "\na=candidate:")
 		}
 	})
 }

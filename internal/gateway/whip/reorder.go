@@ -54,12 +54,12 @@ func (b *reorderBuffer) addPacket(now media.Instant, packet *rtp.Packet) (ordere
 	return b.releasePackets(b.slots[0].missingSince - 1)
 }
 
-// expireGaps gives up the packets that have been missing for too long, and returns those that follow them.
-func (b *reorderBuffer) expireGaps(now media.Instant, roundTrip time.Duration) (ordered []*rtp.Packet, lostCount int) {
-	return b.releasePackets(now.Add(-min(max(requestCount*(roundTrip+requestMargin), minGapTimeout), maxGapTimeout)))
+// computeGapTimeout returns how long a packet that can be retransmitted is awaited.
+func computeGapTimeout(roundTrip time.Duration) time.Duration {
+	return min(max(requestCount*(roundTrip+requestMargin), minGapTimeout), maxGapTimeout)
 }
 
-// releasePackets removes the slots before the first that has been missing only since after expiry.
+// releasePackets gives up the packets that have been missing since expiry or earlier, and returns those that are then in order.
 func (b *reorderBuffer) releasePackets(expiry media.Instant) (ordered []*rtp.Packet, lostCount int) {
 	for ; len(b.slots) > 0 && (b.slots[0].packet != nil || b.slots[0].missingSince <= expiry); b.next++ {
 		if packet := b.slots[0].packet; packet != nil {

@@ -37,8 +37,8 @@ func TestMissingPacketIsRequestedOncePerRoundTripUntilItsTimeout(t *testing.T) {
 	assert.Empty(t, buffer.takeRequests(convertMilliseconds(99), roundTrip))
 	assert.Equal(t, []uint16{0}, buffer.takeRequests(convertMilliseconds(100), roundTrip))
 
-	assert.Empty(t, listSequenceNumbers(buffer.expireGaps(convertMilliseconds(399), roundTrip)))
-	ordered, lostCount := buffer.expireGaps(convertMilliseconds(400), roundTrip)
+	assert.Empty(t, listSequenceNumbers(buffer.releasePackets(convertMilliseconds(399).Add(-computeGapTimeout(roundTrip)))))
+	ordered, lostCount := buffer.releasePackets(convertMilliseconds(400).Add(-computeGapTimeout(roundTrip)))
 	assert.Equal(t, []uint16{1}, listSequenceNumbers(ordered, 0))
 	assert.Equal(t, 1, lostCount)
 	assert.Empty(t, listSequenceNumbers(buffer.addPacket(convertMilliseconds(401), newPacket(0))), "it is too late")

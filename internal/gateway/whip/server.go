@@ -81,7 +81,7 @@ func New(config Config) (*Server, error) {
 	}
 	s.routes.HandleFunc("GET "+sessionPath+"{id}", s.requireSession(func(w http.ResponseWriter, r *http.Request, _ *session) { writeNoContent(w, r) }))
 	s.routes.HandleFunc("PATCH "+sessionPath+"{id}", s.requireSession(patchSession))
-	s.routes.HandleFunc("DELETE "+sessionPath+"{id}", s.requireSession(func(_ http.ResponseWriter, _ *http.Request, ending *session) { ending.cancel(io.EOF) }))
+	s.routes.HandleFunc("DELETE "+sessionPath+"{id}", s.requireSession(deleteSession))
 	return s, nil
 }
 
@@ -131,7 +131,9 @@ func (s *Server) requireSession(handle func(http.ResponseWriter, *http.Request, 
 	}
 }
 
-// patchSession discards trickled candidates, as sanitizeOffer does those of an offer, and refuses an ICE restart.
+func deleteSession(_ http.ResponseWriter, _ *http.Request, ending *session) { ending.cancel(io.EOF) }
+
+// patchSession discards trickled candidates, as parseOffer does those of an offer, and refuses an ICE restart.
 func patchSession(w http.ResponseWriter, r *http.Request, _ *session) {
 	if strings.Trim(r.Header.Get("If-Match"), `"`) == "*" {
 		http.Error(w, "ICE restarts are not supported; send a new offer", http.StatusUnprocessableEntity)

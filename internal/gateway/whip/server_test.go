@@ -1,6 +1,7 @@
 package whip
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -101,6 +102,19 @@ func TestVideoResumesAtAKeyframeAfterAnOutage(t *testing.T) {
 	assert.Positive(t, f.GetStatistics().LostPackets)
 }
 
+func TestRoundTripOfASenderThatAnswersNoKeepaliveIsMeasuredByRetransmissions(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	f, link := newFixture(t), newUplink(t)
+	f.startSender(t, link)
+	link.dropsResponses.Store(true)
+	link.delay.Store(int64(delay))
+	waitUntil(t, "the new round trip is known", func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return slices.ContainsFunc(slices.Collect(maps.Values(f.sessions)), func(s *session) bool { return s.getPath().latestRoundTrip >= delay })
+	})
+}
+
 // Arrival times alone would hide the first 600 ms, and would take the growing queue for a slow clock.
 func TestDelayOfTheUplinkIsPartOfEachFramesAge(t *testing.T) {
 	const allowance = 300 * time.Millisecond
@@ -113,8 +127,8 @@ func TestDelayOfTheUplinkIsPartOfEachFramesAge(t *testing.T) {
 		return count > 200
 	})
 	require.True(t, f.camera.isDelayKnown.Load())
-	for index, frame := range f.camera.listFrames() {
-		// A lost picture would only make this stricter by its interval.
+	for _, frame := range f.camera.listFrames() {
+		index := readPictureIndex(t, frame)
 		require.Less(t, frame.Captured.Add(-frame.ExtraAge).Sub(s.getCaptureTime(index)), allowance, "frame %d", index)
 	}
 }

@@ -1,7 +1,6 @@
 package whip
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +36,7 @@ var errConnectionFailed = errors.New("the WebRTC connection failed; check that t
 type session struct {
 	connection *webrtc.PeerConnection
 	camera     push.Session
+	codec      media.VideoCodec
 	counters   *counters
 	packets    chan source.RTPPacket
 	// ctx ends with the session, and its cause says why.
@@ -55,16 +55,18 @@ type session struct {
 	path          pathState
 }
 
-// pathState is what ICE's keepalives have measured.
+// pathState is what ICE's keepalives and a track's probes have measured.
 type pathState struct {
 	latestRoundTrip, minRoundTrip time.Duration
-	// isMeasured is false if the sender has answered no recent keepalive.
+	// isMeasured is false if there is no recent sample.
 	isMeasured bool
+	// answeredAt is when the sender last answered a keepalive.
+	answeredAt media.Instant
 }
 
-func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera push.Session, counters *counters) *session {
+func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera push.Session, codec media.VideoCodec, counters *counters) *session {
 	s := &session{
-		connection: connection, camera: camera, counters: counters, packets: make(chan source.RTPPacket, packetQueueLength),
+		connection: connection, camera: camera, codec: codec, counters: counters, packets: make(chan source.RTPPacket, packetQueueLength),
 		path: pathState{latestRoundTrip: defaultRoundTrip}, positionLimiter: rate.NewLimiter(rate.Every(minPositionInterval), 2),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
@@ -112,7 +114,7 @@ func (s *session) start() *source.Input {
 	defer s.mutex.Unlock()
 	s.readers.Go(s.watchPath)
 	return source.NewRTPInput(source.RTPInputConfig{
-		Name: "whip", Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
+		Name: "whip", Codec: s.codec, Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
 	})
 }
 
@@ -164,10 +166,17 @@ func (s *session) measurePath() {
 	now := media.Now()
 	if isSelected && pair.ResponsesReceived > 0 && pair.ResponsesReceived != s.responseCount {
 		s.responseCount = pair.ResponsesReceived
-		s.path.latestRoundTrip = cmp.Or(time.Duration(pair.CurrentRoundTripTime*float64(time.Second)), time.Microsecond)
+		s.path.latestRoundTrip, s.path.answeredAt = time.Duration(pair.CurrentRoundTripTime*float64(time.Second)), now
 		s.roundTrips.addSample(now, s.path.latestRoundTrip)
 	}
 	s.path.minRoundTrip, s.path.isMeasured = s.roundTrips.getMinimum(now)
+}
+
+func (s *session) addRoundTrip(now media.Instant, roundTrip time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.path.latestRoundTrip = roundTrip
+	s.roundTrips.addSample(now, roundTrip)
 }
 
 func (s *session) getPath() pathState {

@@ -15,8 +15,19 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// gapPollInterval is how often a track with a missing packet looks for retransmissions, which pion returns only from a new read.
-const gapPollInterval = 10 * time.Millisecond
+const (
+	// gapPollInterval is how often a track with a missing packet looks for retransmissions, which pion returns only from a new read.
+	gapPollInterval = 10 * time.Millisecond
+	// audioGapTimeout covers reordering.
+	audioGapTimeout = 40 * time.Millisecond
+	probeInterval   = 3 * time.Second
+)
+
+type roundTripProbe struct {
+	isPending      bool
+	sequenceNumber uint16
+	sentAt         media.Instant
+}
 
 // track receives the video or the audio of a session.
 type track struct {
@@ -24,6 +35,7 @@ type track struct {
 	remote  *webrtc.TrackRemote
 	kind    media.Track
 	reorder reorderBuffer
+	probe   roundTripProbe
 	// isDelayKnown is what the camera was last told.
 	isDelayKnown bool
 
@@ -34,12 +46,15 @@ type track struct {
 // readPackets passes the track's packets to the session in order, until the connection closes or ctx ends.
 func (t *track) readPackets(ctx context.Context) {
 	for hadGap := false; ctx.Err() == nil; {
-		packet, _, err := t.remote.ReadRTP()
+		packet, attributes, err := t.remote.ReadRTP()
 		if isClosed(err) {
 			return
 		}
 		now, path := media.Now(), t.session.getPath()
 		if packet != nil {
+			if t.kind == media.TrackVideo {
+				t.probeRoundTrip(now, packet, attributes.Get(webrtc.AttributeRtxSsrc) != nil, path)
+			}
 			if len(packet.Payload) > 0 { // The timestamp of padding is arbitrary.
 				t.mutex.Lock()
 				t.clock.addPacket(now, packet.Timestamp)
@@ -49,9 +64,7 @@ func (t *track) readPackets(ctx context.Context) {
 			t.forwardPackets(ctx, ordered, lostCount, path)
 		}
 		if t.reorder.hasGap() {
-			ordered, lostCount := t.reorder.expireGaps(now, path.latestRoundTrip)
-			t.forwardPackets(ctx, ordered, lostCount, path)
-			t.requestPackets(t.reorder.takeRequests(now, path.latestRoundTrip))
+			t.handleGaps(ctx, now, path)
 		}
 		if hasGap := t.reorder.hasGap(); hasGap {
 			_ = t.remote.SetReadDeadline(time.Now().Add(gapPollInterval)) // It fails only after the connection has closed.
@@ -60,6 +73,29 @@ func (t *track) readPackets(ctx context.Context) {
 			_ = t.remote.SetReadDeadline(time.Time{})
 			hadGap = false
 		}
+	}
+}
+
+// handleGaps requests only video, since browsers retransmit no audio.
+func (t *track) handleGaps(ctx context.Context, now media.Instant, path pathState) {
+	timeout := audioGapTimeout
+	if t.kind == media.TrackVideo {
+		timeout = computeGapTimeout(path.latestRoundTrip)
+	}
+	ordered, lostCount := t.reorder.releasePackets(now.Add(-timeout))
+	if t.forwardPackets(ctx, ordered, lostCount, path); t.kind == media.TrackVideo {
+		t.requestPackets(t.reorder.takeRequests(now, path.latestRoundTrip))
+	}
+}
+
+// probeRoundTrip times the retransmission of a packet that has arrived, for a sender such as ffmpeg that answers no keepalive.
+func (t *track) probeRoundTrip(now media.Instant, packet *rtp.Packet, isRetransmission bool, path pathState) {
+	if isRetransmission && t.probe.isPending && packet.SequenceNumber == t.probe.sequenceNumber {
+		t.probe.isPending = false
+		t.session.addRoundTrip(now, now.Sub(t.probe.sentAt))
+	} else if !isRetransmission && !t.reorder.hasGap() && now.Sub(max(path.answeredAt, t.probe.sentAt)) > probeInterval {
+		t.probe = roundTripProbe{isPending: true, sequenceNumber: packet.SequenceNumber, sentAt: now}
+		t.requestPackets([]uint16{packet.SequenceNumber})
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 const (
 	// connectTimeout covers ICE and DTLS on a weak cellular link.
 	connectTimeout = 15 * time.Second
+	// firstRetransmissionInterval replaces the default of 1 s, since ffmpeg drops the first DTLS flight, which arrives during ICE.
+	firstRetransmissionInterval = 100 * time.Millisecond
 	// A connection fails after silenceTimeout. Each keepalive measures a round trip.
 	silenceTimeout    = 5 * time.Second
 	keepaliveInterval = 500 * time.Millisecond
@@ -76,6 +78,7 @@ func openTransport(listen string, publicAddresses []netip.Addr) (*transport, err
 	s.DisableActiveTCP(true)
 	s.SetICETimeouts(silenceTimeout, connectTimeout-silenceTimeout, keepaliveInterval)
 	s.SetDTLSConnectContextMaker(func() (context.Context, func()) { return context.WithTimeout(context.Background(), connectTimeout) })
+	s.SetDTLSRetransmissionInterval(firstRetransmissionInterval)
 	s.SetSRTPReplayProtectionWindow(reorderCapacity)
 	s.SetSCTPMaxMessageSize(maxMessageBytes)
 	s.SetSCTPMaxReceiveBufferSize(64 * maxMessageBytes)
@@ -93,25 +96,25 @@ func openTransport(listen string, publicAddresses []netip.Addr) (*transport, err
 
 func (t *transport) close() error { return errors.Join(t.udp.Close(), t.tcp.Close()) }
 
-// newPeerConnection returns a connection that receives H.264 and Opus, and reports losses and arrival times to the sender,
+// newPeerConnection returns a connection that receives one video codec and Opus, and reports losses and arrival times to the sender,
 // which adapts its bitrate by them. It does not negotiate the orientation extension, so a phone rotates its pictures itself.
-func (t *transport) newPeerConnection() (*webrtc.PeerConnection, error) {
+func (t *transport) newPeerConnection(videoMimeType string) (*webrtc.PeerConnection, error) {
 	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
-	if err := errors.Join(registerCodecs(engine), webrtc.ConfigureRTCPReports(interceptors), webrtc.ConfigureTWCCSender(engine, interceptors)); err != nil {
+	if err := errors.Join(registerCodecs(engine, videoMimeType), webrtc.ConfigureRTCPReports(interceptors), webrtc.ConfigureTWCCSender(engine, interceptors)); err != nil {
 		return nil, err
 	}
 	api := webrtc.NewAPI(webrtc.WithSettingEngine(t.settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors))
 	return api.NewPeerConnection(webrtc.Configuration{BundlePolicy: webrtc.BundlePolicyMaxBundle})
 }
 
-// registerCodecs registers H.264 with no format parameters, which pion takes as a match for every profile of an offer.
-func registerCodecs(engine *webrtc.MediaEngine) error {
+// registerCodecs registers the video with no format parameters, which pion takes as a match for every profile of an offer.
+func registerCodecs(engine *webrtc.MediaEngine, videoMimeType string) error {
 	const videoPayloadType = 96
-	video := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264, ClockRate: videoClockRate, RTCPFeedback: []webrtc.RTCPFeedback{
+	video := webrtc.RTPCodecCapability{MimeType: videoMimeType, ClockRate: videoClockRate, RTCPFeedback: []webrtc.RTCPFeedback{
 		{Type: webrtc.TypeRTCPFBNACK}, {Type: webrtc.TypeRTCPFBNACK, Parameter: "pli"},
 	}}
 	repair := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeRTX, ClockRate: videoClockRate, SDPFmtpLine: fmt.Sprint("apt=", videoPayloadType)}
-	audio := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: audioClockRate, Channels: 2, RTCPFeedback: video.RTCPFeedback[:1]}
+	audio := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: audioClockRate, Channels: 2}
 	return errors.Join(
 		engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: video, PayloadType: videoPayloadType}, webrtc.RTPCodecTypeVideo),
 		engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: repair, PayloadType: videoPayloadType + 1}, webrtc.RTPCodecTypeVideo),
