@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ func startLiveCluster(t *testing.T, config Config) *Simulation {
 		config.Trace = t.Output()
 	}
 	s := newSimulation(config)
+	s.writeTrace("%+v", config)
 	s.runUntil(5*time.Second, func() error { return s.findDegradedCamera(0) })
 	s.runFor(s.drawDuration(2*time.Second, 3*time.Second))
 	require.NoError(t, s.err)
@@ -40,9 +42,10 @@ func requireRecovery(t *testing.T, s *Simulation) {
 	require.NoError(t, err)
 }
 
+// countCamerasOn returns the number of cameras of which n is the owner or the replica.
 func (s *Simulation) countCamerasOn(n *node) (count int) {
 	for _, c := range s.cameras {
-		if c.getRecord().HasNode(n.info.ID) {
+		if members := c.getMemberNodes(); slices.Contains(members[:min(len(members), 2)], n) {
 			count++
 		}
 	}
@@ -65,7 +68,7 @@ func TestSingleFaultKeepsEveryViewerLiveWithNoGap(t *testing.T) {
 				s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6, IsLoadBalanced: isLoadBalanced})
 				end := start(s, s.nodes[0])
 				s.runFor(3 * time.Second)
-				assert.NotZero(t, s.summary.EpochChanges)
+				assert.Equal(t, name == "partial partition", s.summary.EpochChanges == 0)
 				end()
 				s.runFor(6 * time.Second)
 				peak := s.takePeakPictureAge()
@@ -124,8 +127,8 @@ func TestStreamsGoOnWithoutQuorum(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestTakeoverThatDiesAfterItsSealIsFinishedByAnotherNode(t *testing.T) {
-	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
+func TestTakeoverOfAPairThatDiesBeforeItsCommitIsFinishedByAnotherNode(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, DomainCount: 2, CameraCount: 1})
 	members := s.cameras[0].getMemberNodes()
 	s.onCommitRequest = func(committer *node) {
 		raiseCounters(&committer.controlOutages)
@@ -160,22 +163,26 @@ func TestRevocationThatDiesBeforeItsCommitDoesNotStopTheCamera(t *testing.T) {
 }
 
 func TestTwoTakeoversInARowLeaveNoEpochRunning(t *testing.T) {
-	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
-	members := s.cameras[0].getMemberNodes()
-	for _, member := range members {
-		s.loseHeartbeats(member)
-		s.runFor(time.Second)
-		assert.Zero(t, s.countCamerasOn(member))
+	// With a standby, the second takeover needs the first owner's promise or its replacement.
+	for domainCount, interval := range map[int]time.Duration{2: time.Second, 5: 3 * time.Second} {
+		s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, DomainCount: domainCount, CameraCount: 1})
+		c := s.cameras[0]
+		for _, member := range c.getMemberNodes()[:2] {
+			require.Equal(t, member.info.ID, c.serving.Owner.Node)
+			s.loseHeartbeats(member)
+			s.runFor(interval)
+			assert.False(t, c.getRecord().HasNode(member.info.ID))
+		}
+		assert.EqualValues(t, 2, len(c.configurations)-1)
+		assert.Zero(t, s.summary.UnsealedEpochs)
+		requireRecovery(t, s)
 	}
-	assert.EqualValues(t, 2, s.summary.EpochChanges)
-	assert.Zero(t, s.summary.UnsealedEpochs)
-	requireRecovery(t, s)
 }
 
-func TestRevocationStaysPendingWhileBothMembersAreCutOff(t *testing.T) {
+func TestRevocationStaysPendingWhileTwoMembersAreCutOff(t *testing.T) {
 	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
 	c := s.cameras[0]
-	members := c.getMemberNodes()
+	members := c.getMemberNodes()[:2]
 	c.agent.onlyEdge = members[0] // An agent that also reaches other nodes keeps leaving the pair for them.
 	heal := s.isolateNodes(members...)
 	c.revokeKey(func() { s.scheduleAfter(time.Second, c.rotateKey) })
@@ -190,7 +197,7 @@ func TestRevocationStaysPendingWhileBothMembersAreCutOff(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestLossOfAFailureDomainLeavesEveryCameraOneMember(t *testing.T) {
+func TestLossOfAFailureDomainLeavesEveryCameraItsOtherMembers(t *testing.T) {
 	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 8, DomainCount: 4, CameraCount: 16})
 	for _, n := range s.nodes {
 		if n.info.FailureDomain == "0" {
@@ -200,8 +207,7 @@ func TestLossOfAFailureDomainLeavesEveryCameraOneMember(t *testing.T) {
 	s.runFor(3 * time.Second)
 	assert.Zero(t, s.summary.UnsealedEpochs)
 	for _, c := range s.cameras {
-		members := c.getMemberNodes()
-		assert.NotEqual(t, members[0].info.FailureDomain, members[1].info.FailureDomain)
+		assert.Equal(t, 3, countDistinct(c.getMemberNodes(), (*node).getDomain))
 	}
 	requireRecovery(t, s)
 }

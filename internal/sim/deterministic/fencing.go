@@ -3,7 +3,6 @@ package deterministic
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -33,19 +32,15 @@ type fencingState struct {
 
 // getLowestOpenEpoch returns the lowest epoch of a camera that the process has not told its data plane to refuse.
 func (p *process) getLowestOpenEpoch(id media.CameraID) media.Epoch {
-	switch update := p.updates[id]; {
-	case update.IsSealed || update.Record == nil && !usesStandbys: // A seal that precedes the first record has no Update.
-		return math.MaxUint32
-	case update.Record == nil:
-		return 0
-	default:
-		return update.Record.Epoch
+	if applied := p.updates[id].Record; applied != nil {
+		return applied.Epoch
 	}
+	return 0
 }
 
 // getOwnedEpoch returns the epoch of a camera that the process may serve as its owner, or zero.
 func (p *process) getOwnedEpoch(id media.CameraID) media.Epoch {
-	if update := p.updates[id]; update.Record != nil && update.Record.Owner == p.self && !update.IsSealed && !update.IsWaiting {
+	if update := p.updates[id]; update.Record != nil && update.Record.Owner == p.self && !update.IsWaiting {
 		return update.Record.Epoch
 	}
 	return 0

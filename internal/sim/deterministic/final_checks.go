@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -38,7 +39,7 @@ func (s *Simulation) findDegradedCamera(since media.Instant) error {
 			return fmt.Errorf("key change of camera %d is incomplete", c.id)
 		}
 		if age := c.viewer.getPictureAge(); age > codec.LiveDeadline || c.viewer.pictureCapturedAt <= since {
-			return fmt.Errorf("picture of camera %d is %v old", c.id, age)
+			return fmt.Errorf("picture of camera %d is %v old; %s", c.id, age, c.describeState())
 		}
 		if c.viewer.subscription.FurtherSeries.Contains(media.SeriesAudio) && c.viewer.soundCapturedAt <= since {
 			return fmt.Errorf("camera %d has no live audio", c.id)
@@ -50,7 +51,7 @@ func (s *Simulation) findDegradedCamera(since media.Instant) error {
 func (s *Simulation) findBacklog() error {
 	for _, c := range s.cameras {
 		if count := c.agent.core.PendingFrames(); count > 0 {
-			return fmt.Errorf("camera %d has %d unacknowledged frames", c.id, count)
+			return fmt.Errorf("camera %d has %d unacknowledged frames; %s", c.id, count, c.describeState())
 		}
 		if unsealed := c.getRecord().Unsealed; len(unsealed) > 0 {
 			return fmt.Errorf("camera %d has unsealed epochs %v", c.id, unsealed)
@@ -100,4 +101,17 @@ func (c *camera) checkCopies(expectedCopies int, countCopies func(media.Sequence
 			c.sim.reportViolation("recording_gap", "camera %d: the frame captured at %v is on no disk", c.id, captured.at.Sub(0))
 		}
 	}
+}
+
+// describeState tells a camera that has no session from one whose frames do not reach the viewer.
+func (c *camera) describeState() string {
+	viewerNode, isConnected := mesh.NodeID(0), false
+	if c.viewer.process != nil {
+		viewerNode = c.viewer.process.self.Node
+	}
+	if c.agent.core != nil {
+		isConnected = c.agent.core.Status(c.sim.now).Connected
+	}
+	return fmt.Sprintf("%v serves, the agent has epoch %d and is connected: %v, the viewer on node %d has epoch %d and sequence %#x",
+		c.serving, c.agent.highestEpoch, isConnected, viewerNode, c.viewer.subscription.Epoch, c.viewer.subscription.After[media.SeriesMain])
 }

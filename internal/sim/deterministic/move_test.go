@@ -30,7 +30,7 @@ func TestMovingCamerasStayLiveIfTheQuorumIsLostBeforeTheCommit(t *testing.T) {
 
 func TestTakeoverAfterAMoveAlsoEndsTheEpochBeforeTheMove(t *testing.T) {
 	for _, isCutOff := range []bool{false, true} {
-		s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 7, CameraCount: 1})
+		s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 7, DomainCount: 2, CameraCount: 1})
 		c := s.cameras[0]
 		members, epoch := c.getMemberNodes(), c.getRecord().Epoch
 		var endFaults []func()

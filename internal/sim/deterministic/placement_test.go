@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -34,13 +33,27 @@ func startClaimedCluster(t *testing.T, nodeCount, cameraCount int) *Simulation {
 	return s
 }
 
-func (s *Simulation) findUnservedCamera() error {
-	isLost := func(member mesh.Member) bool {
-		return !s.getNode(member.Node).isRunning() || s.getNode(member.Node).process.self != member
+func (s *Simulation) isLost(member mesh.Member) bool {
+	return member.Node == 0 || !s.getNode(member.Node).isRunning() || s.getNode(member.Node).process.self != member
+}
+
+// getRoles returns the stored configuration at the highest epoch that a running member has promised.
+func (s *Simulation) getRoles(stored *record.Record) record.Configuration {
+	for _, member := range stored.ListMembers() {
+		if !s.isLost(member) {
+			if known := s.getNode(member.Node).process.coordinator.Lookup(stored.Camera); known != nil {
+				stored = stored.AtEpoch(known.Epoch)
+			}
+		}
 	}
-	for _, current := range s.control.records {
-		if !current.IsAssigned() || slices.ContainsFunc(current.ListMembers(), isLost) {
-			return fmt.Errorf("camera %d has %v", current.Camera, current.Configuration)
+	return stored.Configuration
+}
+
+// findUnservedCamera describes a camera that lacks a running owner or a second running member.
+func (s *Simulation) findUnservedCamera() error {
+	for _, stored := range s.control.records {
+		if roles := s.getRoles(stored); s.isLost(roles.Owner) || s.isLost(roles.Replica) && s.isLost(roles.Standby) {
+			return fmt.Errorf("camera %d has %v", stored.Camera, roles)
 		}
 	}
 	return nil
@@ -50,8 +63,8 @@ func assertBalanced(t *testing.T, s *Simulation, tolerance float64) {
 	t.Helper()
 	owned, replicated := make([]float64, len(s.nodes)), make([]float64, len(s.nodes))
 	for _, current := range s.control.records {
-		owned[current.Owner.Node-1]++
-		replicated[current.Replica.Node-1]++
+		owned[s.getRoles(current).Owner.Node-1]++
+		replicated[s.getRoles(current).Replica.Node-1]++
 	}
 	t.Logf("owned %v, replicated %v, %d epoch changes", owned, replicated, s.summary.EpochChanges)
 	mean := float64(len(s.control.records)) / float64(len(s.nodes))
@@ -78,10 +91,11 @@ func TestLoadSpreadsBackToAReturnedNodeAndThenStops(t *testing.T) {
 		s.runUntil(600*time.Millisecond, s.findUnservedCamera)
 		s.nodes[0].startProcess()
 		s.summary.EpochChanges = 0
-		s.runFor(15 * time.Second)
+		s.runFor(17 * time.Second) // The ended process is replaced after 2 s, and only then can load move.
 		assertBalanced(t, s, 0.15)
 		moveCount := s.summary.EpochChanges
-		assert.Less(t, int(moveCount), 4*size[1]/size[0], "the least is three moves for each camera that the node should own")
+		assert.Less(t, int(moveCount), 7*size[1]/size[0],
+			"for each camera that the node should own, the least is a takeover, three replacements and a hand-over")
 		s.runFor(5 * time.Second)
 		assert.Equal(t, moveCount, s.summary.EpochChanges)
 	}

@@ -28,9 +28,6 @@ const (
 	quorumTimeout = 2500 * time.Millisecond
 )
 
-// usesStandbys gives each camera a third member where there is a third failure domain.
-var usesStandbys bool
-
 // process is one run of a node's program.
 type process struct {
 	sim  *Simulation
@@ -93,9 +90,7 @@ func newProcess(n *node) *process {
 	s.checkRecovery(n, p.store)
 	p.startDataPlane()
 	p.coordinator = coordinator.New(0, p.self)
-	if usesStandbys {
-		p.coordinator.EnableStandbys()
-	}
+	p.coordinator.EnableStandbys()
 	for _, kind := range coordinator.MessageKinds {
 		p.Handle(kind, func(from mesh.Member, data []byte) {
 			p.coordinator.HandleMessage(p.getNow(), from, data)

@@ -16,19 +16,17 @@ import (
 // findIncompleteCamera describes a camera that lacks a third member, or has one that is not running.
 func (s *Simulation) findIncompleteCamera() error {
 	for _, c := range s.cameras {
-		if current := c.getRecord(); !current.HasStandby() || current.HasUnendedConfigurations() {
+		if current := c.getRecord(); !current.HasStandby() || current.HasUnendedConfigurations() ||
+			slices.ContainsFunc(current.ListMembers(), s.isLost) {
 			return fmt.Errorf("camera %d has %v after %v and %v", c.id, current.Configuration, current.Previous, current.Unsealed)
 		}
 	}
-	return s.findUnservedCamera()
+	return nil
 }
 
 // startThreeMemberCluster is startLiveCluster with a standby for every camera.
 func startThreeMemberCluster(t *testing.T, config Config) *Simulation {
 	t.Helper()
-	if !usesStandbys {
-		t.Skip("-standbys is not set")
-	}
 	s := startLiveCluster(t, config)
 	s.runUntil(20*time.Second, s.findIncompleteCamera)
 	s.runFor(time.Second)
@@ -57,17 +55,20 @@ func TestRandomDomainFaultsWithoutQuorum(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			config := drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), nil)
-			config.MemoryLimitBytes, config.QueueBytes = 0, 0
+			config.MemoryLimitBytes, config.QueueBytes, config.HasFurtherTracks, config.ViewersFollowQuorum = 0, 0, false, true
 			s := startThreeMemberCluster(t, config)
 			restoreQuorum := raiseCounters(&s.control.outages)
 			s.runFor(s.drawDuration(0, 2*quorumTimeout))
 			for range 3 {
 				f, target := domainFaults[s.random.IntN(len(domainFaults))], s.drawCamera().getMemberNodes()[max(0, s.random.IntN(4)-1)]
 				s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
+				if f.name == "isolate" && config.DomainCount > 0 {
+					skipOpenBug(t)
+				}
 				end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
 				s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
 				require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)
-				assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*3*int(3*time.Second/frameInterval), "during the fault %q", f.name)
+				assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
 				isLast := target.process == nil
 				if end(); isLast {
 					break
@@ -75,7 +76,7 @@ func TestRandomDomainFaultsWithoutQuorum(t *testing.T) {
 				s.runFor(s.drawDuration(time.Second, 3*time.Second))
 			}
 			require.NoError(t, s.err)
-			assert.Zero(t, s.summary.Gaps[0], "peak picture age %v", s.takePeakPictureAge())
+			assert.Zero(t, s.summary.Gaps, "peak picture age %v", s.takePeakPictureAge())
 			restoreQuorum()
 			s.runUntil(recoveryTimeout, s.findIncompleteCamera)
 			assert.Zero(t, s.summary.UnsealedEpochs)

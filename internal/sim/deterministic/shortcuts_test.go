@@ -60,7 +60,7 @@ func TestEachShortcutViolatesACheck(t *testing.T) {
 	for _, tested := range shortcuts {
 		t.Run(tested.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.Command(binary, "-test.run", "^TestEachShortcutViolatesACheck$", "-test.v", "-standbys", "-first-seed", fmt.Sprint(*firstSeed))
+			command := exec.Command(binary, "-test.run", "^TestEachShortcutViolatesACheck$", "-test.v", "-first-seed", fmt.Sprint(*firstSeed))
 			command.Env = append(os.Environ(), shortcutVariable+"="+tested.name, "GOMAXPROCS=2")
 			output, err := command.CombinedOutput()
 			require.NoError(t, err, "%s", output)

@@ -10,7 +10,7 @@ import (
 )
 
 // BenchmarkSiteTakeover hangs or isolates one of three sites of 24 nodes in two subclusters. For the watched cameras whose owner was
-// there, it reports the virtual time until the commit, and the peak picture age. Each iteration is one seed.
+// there, it reports the virtual time until the next epoch starts, and the peak picture age. Each iteration is one seed.
 func BenchmarkSiteTakeover(b *testing.B) {
 	for _, test := range []struct {
 		fault     fault
@@ -37,7 +37,7 @@ func BenchmarkSiteTakeover(b *testing.B) {
 				s.runFor(2 * time.Second)
 				require.NoError(b, s.err)
 				for _, c := range affected {
-					durations["commit"] = append(durations["commit"], c.endedAt[c.getRecord().Epoch-1].Sub(faultAt))
+					durations["takeover"] = append(durations["takeover"], c.endedAt[c.serving.Epoch-1].Sub(faultAt))
 					durations["age"] = append(durations["age"], c.viewer.peakPictureAge)
 				}
 			}

@@ -96,11 +96,13 @@ func TestViewersAndEdgesElsewhereNeedNoWatchForATakeover(t *testing.T) {
 	c.viewer.ignoresRedirects = true
 	s.runFor(time.Second)
 	resumeWatches := applyToNodes(s.nodes, func(n *node) func() { return raiseCounters(&n.watchStalls) })
-	for range 2 {
-		c.getMemberNodes()[0].killProcess(true)
+	var killed []*node
+	for index := range 2 {
+		killed = append(killed, c.getMemberNodes()[0])
+		killed[index].killProcess(true)
 		s.runFor(3 * time.Second)
 	}
-	assert.EqualValues(t, 2, s.summary.EpochChanges)
+	assert.NotContains(t, killed, c.getMemberNodes()[0])
 	assert.Equal(t, outside[0].process.self, c.viewer.process.self)
 	assert.Less(t, c.viewer.getPictureAge(), time.Second/2)
 	assert.Zero(t, s.summary.Gaps)
@@ -208,7 +210,7 @@ func TestWorkFollowsTheAffectedCamerasAndNotTheFleet(t *testing.T) {
 	countAnnouncements := func() uint64 {
 		return s.sumStatistics(func(v coordinator.Statistics) uint64 { return v.Announcements })
 	}
-	assert.EqualValues(t, 2*assignedCount, s.sumStatistics(func(v coordinator.Statistics) uint64 { return uint64(v.TrackedCameras) }))
+	assert.EqualValues(t, 3*assignedCount, s.sumStatistics(func(v coordinator.Statistics) uint64 { return uint64(v.TrackedCameras) }))
 
 	evaluationCount := countEvaluations()
 	s.runFor(11 * time.Second)
@@ -219,10 +221,10 @@ func TestWorkFollowsTheAffectedCamerasAndNotTheFleet(t *testing.T) {
 	s.pauseNodes(s.listSiteNodes(s.nodes[2]))
 	s.runFor(5 * time.Second)
 	changeCount := s.summary.EpochChanges
-	assert.InEpsilon(t, assignedCount*2/3, changeCount, 0.3)
-	assert.Equal(t, changeCount, countAnnouncements()-announcementCount, "only the new replica needs a takeover's announcement")
-	// Each node evaluates each record that its watch delivers.
-	assert.Less(t, countEvaluations()-evaluationCount, changeCount*uint64(2*len(s.nodes)))
+	assert.InEpsilon(t, assignedCount/3, changeCount, 0.3, "only a new owner writes")
+	assert.Equal(t, announcementCount, countAnnouncements(), "a takeover by promise needs no announcement")
+	// Each node evaluates each record that its watch delivers, and the two surviving members each of their cameras.
+	assert.Less(t, countEvaluations()-evaluationCount, changeCount*uint64(2*len(s.nodes))+2*assignedCount)
 	assert.Zero(t, s.sumStatistics(func(v coordinator.Statistics) uint64 { return v.Changes[coordinator.ReasonEvacuation] }))
 	assert.False(t, slices.ContainsFunc(s.control.log, func(r *record.Record) bool { return len(r.Unsealed) > 0 }))
 	require.NoError(t, s.err)

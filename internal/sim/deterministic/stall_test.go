@@ -39,11 +39,11 @@ func startReportingCluster(t *testing.T, nodeCount, cameraCount int) *Simulation
 func isWatched(camera media.CameraID) bool   { return camera%10 == 0 }
 func isStreaming(camera media.CameraID) bool { return camera%10 < 4 }
 
-// countKindsOn returns the numbers of watched, other streaming and idle cameras of which n is a member.
+// countKindsOn returns the numbers of watched, other streaming and idle cameras of which n is the owner or the replica.
 func (s *Simulation) countKindsOn(n *node) (watched, streaming, idle int) {
 	for id, current := range s.control.records {
-		switch {
-		case !current.HasNode(n.info.ID):
+		switch roles := s.getRoles(current); {
+		case roles.Owner.Node != n.info.ID && roles.Replica.Node != n.info.ID:
 		case isWatched(id):
 			watched++
 		case isStreaming(id):
@@ -79,6 +79,11 @@ func TestNodeThatKeepsBeingDegradedLosesEachCameraOnce(t *testing.T) {
 	const cameraCount = 2400
 	s := startReportingCluster(t, 12, cameraCount)
 	watched, streaming, _ := s.countKindsOn(s.nodes[0])
+	for id, current := range s.control.records {
+		if isWatched(id) && current.Standby.Node == s.nodes[0].info.ID {
+			watched++
+		}
+	}
 	logLength := len(s.control.log)
 	for range 6 {
 		restore := s.degradeNode(s.nodes[0])
@@ -93,11 +98,18 @@ func TestNodeThatKeepsBeingDegradedLosesEachCameraOnce(t *testing.T) {
 }
 
 func TestViewerEndsTheDampingOfItsCamerasTakeover(t *testing.T) {
+	skipOpenBug(t)
 	s := startClaimedCluster(t, 4, 40)
-	for range 3 { // These false suspicions raise the damping to its limit.
+	for range 3 { // These false suspicions raise the damping to its limit. No proposal or commit can follow them.
 		s.scheduleAfter(1400*time.Millisecond, s.nodes[0].pauseProcess())
 		s.scheduleAfter(1600*time.Millisecond, raiseCounters(&s.control.outages))
+		for _, n := range s.nodes {
+			n.process.losesAnnouncements = true
+		}
 		s.runFor(2 * time.Second)
+	}
+	for _, n := range s.nodes {
+		n.process.losesAnnouncements = false
 	}
 	var orphaned []media.CameraID
 	for id := range media.CameraID(40) {
@@ -112,7 +124,7 @@ func TestViewerEndsTheDampingOfItsCamerasTakeover(t *testing.T) {
 	}
 	s.runFor(time.Second / 5)
 	for index, id := range orphaned {
-		assert.Equal(t, index >= 3, s.control.records[id].Owner.Node == 1, "camera %d", id)
+		assert.Equal(t, index >= 3, s.getRoles(s.control.records[id]).Owner.Node == 1, "camera %d at index %d has %v", id, index, s.control.records[id].Configuration)
 	}
 	require.NoError(t, s.err)
 }

@@ -48,8 +48,8 @@ func TestHelloWaitsAtTheReplicaForTheTakeover(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestOwnerThatIsOnlyLateKeepsItsSessions(t *testing.T) {
-	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 12})
+func TestOwnerOfAPairThatIsOnlyLateKeepsItsSessions(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, DomainCount: 2, CameraCount: 12})
 	sessionCount := s.countSessions()
 	for range 4 {
 		s.scheduleAfter(190*time.Millisecond, s.nodes[0].pauseProcess())

@@ -88,6 +88,7 @@ func (v *viewer) connectToNode(n *node) {
 	if v.process != nil {
 		v.process.deliverInput(v.connection.Close)
 	}
+	n.sim.writeTrace("viewer of camera %d connects to node %d", v.camera.id, n.info.ID)
 	v.process, v.connection, v.lastHeardAt = n.process, n.process.hub.NewViewer(func() {}), n.sim.now
 	v.connection.AddSubscription(n.process.getNow(), 0, v.subscription)
 }
