@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +36,6 @@ func TestRandomLastingPartitions(t *testing.T) {
 		selected := topologies[seed%uint64(len(topologies))]
 		t.Run(fmt.Sprint(seed, " ", selected.name), func(t *testing.T) {
 			t.Parallel()
-			if strings.Contains(selected.name, "both sides") {
-				skipOpenBug(t)
-			}
 			random := rand.New(rand.NewPCG(seed, 2))
 			s := startLiveCluster(t, Config{
 				Seed: seed, NodeCount: selected.nodeCount, CameraCount: 2 + random.IntN(4),

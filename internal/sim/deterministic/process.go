@@ -159,6 +159,7 @@ func (p *process) runTick() {
 		p.updateHealth()
 		p.sendHeartbeats()
 		p.updateQuorum()
+		p.hub.CheckSources(p.getNow())
 	}
 	if p.tickCount%ticksPerHubTick == 0 {
 		p.hub.Tick(p.getNow())

@@ -62,9 +62,6 @@ func TestRandomDomainFaultsWithoutQuorum(t *testing.T) {
 			for range 3 {
 				f, target := domainFaults[s.random.IntN(len(domainFaults))], s.drawCamera().getMemberNodes()[max(0, s.random.IntN(4)-1)]
 				s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
-				if f.name == "isolate" && config.DomainCount > 0 {
-					skipOpenBug(t)
-				}
 				end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
 				s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
 				require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)

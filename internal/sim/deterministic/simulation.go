@@ -37,8 +37,8 @@ type Config struct {
 	IsLoadBalanced bool
 	// HasFurtherTracks adds audio and low-rate video. Viewers then differ in the series that they accept.
 	HasFurtherTracks bool
-	// ViewersFollowQuorum makes viewers act on the no_quorum notice of docs/viewer-protocol.md. Otherwise a viewer
-	// stays on the minority side of a partition.
+	// ViewersFollowQuorum makes viewers act on the no_quorum notice and the standby connection of docs/viewer-protocol.md.
+	// Otherwise a viewer stays on the minority side of a partition.
 	ViewersFollowQuorum bool
 	// MemoryLimitBytes and QueueBytes limit each shard's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 )
@@ -12,6 +13,8 @@ const (
 	viewerPollInterval = 50 * time.Millisecond
 	// viewerSilenceTimeout is how long a viewer stays on a paused node.
 	viewerSilenceTimeout = 400 * time.Millisecond
+	// viewerStandbyDelay is how long a viewer must lack frames before it follows its standby connection.
+	viewerStandbyDelay = 100 * time.Millisecond
 )
 
 var viewerOptions = []fanout.Options{{}, {FurtherSeries: media.AllSeries}, {FurtherSeries: media.AllSeries, IsDecoderLimited: true}}
@@ -20,9 +23,9 @@ var viewerOptions = []fanout.Options{{}, {FurtherSeries: media.AllSeries}, {Furt
 type viewer struct {
 	camera *camera
 	// process and connection are nil while the viewer is disconnected.
-	process     *process
-	connection  *fanout.Viewer
-	lastHeardAt media.Instant
+	process                 *process
+	connection              *fanout.Viewer
+	lastHeardAt, lastItemAt media.Instant
 	// ignoresRedirects keeps the viewer on a node that runs.
 	ignoresRedirects bool
 	// isAway keeps the viewer disconnected.
@@ -62,10 +65,13 @@ func (v *viewer) pollConnection() {
 		v.connectToNode(s.drawNode())
 	case s.config.ViewersFollowQuorum && v.process.lacksQuorum && slices.ContainsFunc(s.nodes, (*node).isReadyWithQuorum):
 		v.connectToNode(s.nodes[slices.IndexFunc(s.nodes, (*node).isReadyWithQuorum)])
+	case s.config.ViewersFollowQuorum && !v.ignoresRedirects && s.now.Sub(v.lastItemAt) > viewerStandbyDelay && slices.ContainsFunc(s.nodes, v.isCalledBy):
+		v.connectToNode(s.nodes[slices.IndexFunc(s.nodes, v.isCalledBy)])
 	default:
 		v.lastHeardAt = s.now
 		for item, exists := v.connection.TakeItem(v.process.getNow()); exists; item, exists = v.connection.TakeItem(v.process.getNow()) {
 			v.checkItem(&item)
+			v.lastItemAt = s.now
 			v.subscription.Epoch = item.Epoch
 			v.subscription.After.Advance(item.Frame.Sequence)
 			item.Frame.ReleasePayload()
@@ -74,6 +80,19 @@ func (v *viewer) pollConnection() {
 	if v.pictureCapturedAt != 0 {
 		v.peakPictureAge = max(v.peakPictureAge, v.getPictureAge())
 	}
+}
+
+// isCalledBy models the notice on a standby connection to n: that node hears most of its subcluster, and misses the viewer's node.
+func (v *viewer) isCalledBy(n *node) bool {
+	if !n.isRunning() || n.getDomain() == v.process.node.getDomain() || n.process.hub.CheckHealth() != nil {
+		return false
+	}
+	isHeard := func(other *node) bool {
+		state, _ := mesh.FindState(n.process.nodeStates, other.info.ID)
+		return other == n || state.Reachable && !state.IsLate
+	}
+	subcluster := n.sim.listSubclusterNodes(n)
+	return !isHeard(v.process.node) && 2*len(slices.DeleteFunc(slices.Clone(subcluster), isHeard)) < len(subcluster)
 }
 
 // isReadyWithQuorum models a 200 from /readyz without the header Fieldcam-No-Quorum.
@@ -89,6 +108,6 @@ func (v *viewer) connectToNode(n *node) {
 		v.process.deliverInput(v.connection.Close)
 	}
 	n.sim.writeTrace("viewer of camera %d connects to node %d", v.camera.id, n.info.ID)
-	v.process, v.connection, v.lastHeardAt = n.process, n.process.hub.NewViewer(func() {}), n.sim.now
+	v.process, v.connection, v.lastHeardAt, v.lastItemAt = n.process, n.process.hub.NewViewer(func() {}), n.sim.now, n.sim.now
 	v.connection.AddSubscription(n.process.getNow(), 0, v.subscription)
 }
