@@ -56,7 +56,7 @@ export class Gateways {
     const file = `${stateDirectory}.yaml`;
     await writeFile(file, JSON.stringify({
       enrolment_token: token, state_directory: stateDirectory, agency: AGENCY, public_host: "127.0.0.1", public_url: this.url,
-      https_listen: address, webrtc_listen: await drawAddress(), srt_listen: await drawAddress(), rtmp_listen: "", ...settings,
+      https_listen: address, webrtc_listen: await drawAddress(), srt_listen: await drawAddress(), rtmp_listen: await drawAddress(), ...settings,
     }), { mode: 0o600 });
     await this.startGateway(this.#members.push({ file, address }) - 1);
   }
