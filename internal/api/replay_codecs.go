@@ -10,8 +10,12 @@ import (
 	"example.com/fieldcam/internal/recording"
 )
 
-// maxWithheldDuration limits one gap of withheld video, so that a long replay keeps sending data.
-const maxWithheldDuration = time.Minute
+const (
+	// maxWithheldDuration limits one gap of withheld video, so that a long replay keeps sending data.
+	maxWithheldDuration = time.Minute
+	// lastPictureDuration is how long the last picture of such a gap lasts, unless something follows it sooner.
+	lastPictureDuration = time.Second
+)
 
 // readVideoCodecs reads the parameter codecs of the Accept header.
 func (c *call) readVideoCodecs() media.VideoCodecSet {
@@ -31,7 +35,7 @@ func withholdVideo(items iter.Seq2[recording.Item, error], codecs media.VideoCod
 				return
 			}
 		}
-		_ = w.flushGap(media.TrackVideo) && w.flushGap(media.TrackLowVideo)
+		_ = w.flushGap(media.TrackVideo, period.End) && w.flushGap(media.TrackLowVideo, period.End)
 	}
 }
 
@@ -40,32 +44,32 @@ type videoWithholder struct {
 	codecs media.VideoCodecSet
 	period media.TimeRange
 	yield  func(recording.Item, error) bool
-	// withheld has, by track, the capture times of the withheld pictures for which no gap has been yielded.
+	// withheld has, by track, the times of the withheld pictures for which no gap has been yielded.
 	withheld [media.TrackCount]media.TimeRange
 }
 
 func (w *videoWithholder) addItem(item recording.Item) bool {
 	if item.Gap != nil {
-		return w.flushGap(item.GapTrack) && w.yield(item, nil)
+		return w.flushGap(item.GapTrack, item.Gap.Start) && w.yield(item, nil)
 	}
 	track, captureTime := item.Frame.Track, item.Frame.CaptureTime
 	if w.codecs.Contains(item.Frame.VideoCodec()) {
-		return w.flushGap(track) && w.yield(item, nil)
+		return w.flushGap(track, captureTime) && w.yield(item, nil)
 	}
 	times := &w.withheld[track]
+	if captureTime.Sub(times.Start) >= maxWithheldDuration && !w.flushGap(track, captureTime) {
+		return false
+	}
 	if times.End == 0 {
 		times.Start = captureTime
 	}
-	times.Start, times.End = min(times.Start, captureTime), max(times.End, captureTime+1)
-	if end := times.End; end.Sub(times.Start) >= maxWithheldDuration {
-		defer func() { *times = media.TimeRange{Start: end, End: end} }()
-		return w.flushGap(track)
-	}
+	times.Start, times.End = min(times.Start, captureTime), max(times.End, captureTime.Add(lastPictureDuration))
 	return true
 }
 
-func (w *videoWithholder) flushGap(track media.Track) bool {
-	times := media.TimeRange{Start: max(w.withheld[track].Start, w.period.Start), End: min(w.withheld[track].End, w.period.End)}
+// flushGap yields the withheld times of track before end.
+func (w *videoWithholder) flushGap(track media.Track, end media.Timestamp) bool {
+	times := media.TimeRange{Start: max(w.withheld[track].Start, w.period.Start), End: min(w.withheld[track].End, end, w.period.End)}
 	w.withheld[track] = media.TimeRange{}
 	return times.Start >= times.End ||
 		w.yield(recording.Item{Gap: &recording.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)

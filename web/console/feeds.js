@@ -8,7 +8,7 @@
  * @property {number} [liveUntil] Of a live mark: the time on readClock() by which it must be gone, unless a newer picture is drawn.
  */
 
-export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode H.265. Use Chrome, Edge or Safari on a computer with an H.265 decoder, "
+export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode H.265. Use Chrome or Edge on a computer with an H.265 decoder, "
   + "or have the camera's main or low-rate video set to H.264.";
 
 /** @type {Record<string, string>} */

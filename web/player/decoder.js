@@ -15,6 +15,8 @@ export class Decoder {
   /** @type {VideoDecoder | undefined} */
   #decoder;
   #codec = "";
+  /** The latest codec string with which the decoder has output a picture. */
+  #provenCodec = "";
   /** @type {Map<number, Picture>} By chunk timestamp. B-frames come out in another order. */
   #pendingPictures = new Map();
   #listener;
@@ -138,7 +140,9 @@ export class Decoder {
    */
   #configure(codec, hardwareAcceleration) {
     // A working decoder is kept, so that it outputs the frames that it has queued.
-    if (this.#decoder?.state !== "configured") {
+    if (this.#decoder?.state === "configured") {
+      this.#decoder.flush().catch(() => {}); // Firefox would drop the pictures that wait for reordering. The listener gets any error.
+    } else {
       this.reset();
       this.#decoder = new VideoDecoder({ output: (image) => this.#handleOutput(image), error: (error) => this.#reportError(error) });
       this.#decoder.ondequeue = this.#listener.onDequeue ?? null;
@@ -149,12 +153,15 @@ export class Decoder {
 
   /** @param {unknown} error */
   #reportError(error) {
-    const isUnsupportedH265 = error instanceof DOMException && error.name === "NotSupportedError" && this.#codec.startsWith("hev1");
+    // Browsers differ in the error with which they refuse a configuration. QuotaExceededError only reclaims an idle decoder.
+    const isReclaimed = error instanceof DOMException && error.name === "QuotaExceededError";
+    const isUnsupportedH265 = this.#codec.startsWith("hev1") && this.#codec !== this.#provenCodec && !isReclaimed;
     this.#listener.onError(isUnsupportedH265 ? new UnsupportedH265Error(this.#codec) : error);
   }
 
   /** @param {VideoFrame} image */
   #handleOutput(image) {
+    this.#provenCodec = this.#codec;
     const picture = this.#pendingPictures.get(image.timestamp);
     this.#pendingPictures.delete(image.timestamp);
     if (picture) this.#listener.onPicture({ image, picture });

@@ -102,7 +102,7 @@ func checkRTPTimestampStepIsRemoved(t *testing.T, originals []*timedFrame, step 
 			picture := *original
 			timestamp := picture.decodeTime + picture.PresentationOffset - originals[0].decodeTime - originals[0].PresentationOffset
 			timestamp += timestamp / (50 * testInterval) * step
-			picture.decodeTime = clock.deriveDecodeTime(video.Picture{Payload: picture.Payload}, timestamp)
+			picture.decodeTime = clock.deriveDecodeTime(video.Picture{Codec: picture.Codec, Payload: picture.Payload, IsKeyframe: picture.Keyframe}, timestamp)
 			picture.arrived, picture.PresentationOffset = media.Instant(time.Duration(index)*testInterval), timestamp-picture.decodeTime
 			pictures = append(pictures, &picture)
 		}

@@ -154,6 +154,8 @@ func FuzzReadMP4(f *testing.F) {
 		_, clip := encodeClip(f, "clip.mp4", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16 -movflags "+flags)
 		f.Add(clip)
 	}
+	_, clip := encodeClip(f, "clip.mp4", h264forms.BuildH265Options("bframes=2"))
+	f.Add(clip)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzReader(t, func(ctx context.Context, s *stream) error {
 			return readMP4(ctx, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), s)
@@ -164,6 +166,12 @@ func FuzzReadMP4(f *testing.F) {
 func FuzzReadMPEGTS(f *testing.F) {
 	_, clip := encodeClip(f, "clip.ts", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16")
 	f.Add(clip)
+	for _, name := range []string{"clip.ts", "clip.h265"} {
+		_, clip = encodeClip(f, name, h264forms.BuildH265Options("bframes=2:keyint=4:min-keyint=4:qp=50"))
+		f.Add(clip)
+	}
+	_, clip = encodeClip(f, "clip.h264", "-c:v libx264 -s 16x16")
+	f.Add(clip)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzReader(t, func(ctx context.Context, s *stream) error { return readMPEGTS(ctx, bytes.NewReader(data), s) })
 	})
@@ -171,6 +179,7 @@ func FuzzReadMPEGTS(f *testing.F) {
 
 func FuzzAssembleRTP(f *testing.F) {
 	f.Add([]byte("\x18\x00\x05\x67\x42\x00\x1e\x80\x00\x02\x68\x80"), []byte("\x7c\x85\x01"), []byte("\x7c\x45\x02"), uint32(3000))
+	f.Add([]byte("\x60\x01\x00\x07\x40\x01\x0c\x01\xff\xff\x01\x00\x04\x44\x01\xc1\x72"), []byte("\x62\x01\x93\xaf"), []byte("\x62\x01\x53\x02"), uint32(3000))
 	f.Fuzz(func(t *testing.T, first, second, third []byte, timestamp uint32) {
 		fuzzReader(t, func(_ context.Context, s *stream) error {
 			assembler := newRTPVideo(s, media.CodecH264)

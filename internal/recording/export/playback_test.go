@@ -57,9 +57,19 @@ func decodePictures(t *testing.T, path string, options ...string) (pictures []pi
 // encodeClip returns 40 frames at 25 per second in GOPs of 10, starting at delay, and their pictures.
 func encodeClip(t *testing.T, size, x264Options string, delay time.Duration) ([]media.Frame, []picture) {
 	t.Helper()
+	return encodeCodecClip(t, media.CodecH264, size, x264Options, delay)
+}
+
+// encodeCodecClip is encodeClip for any codec. options follow the encoder's parameters.
+func encodeCodecClip(t *testing.T, codec media.VideoCodec, size, options string, delay time.Duration) ([]media.Frame, []picture) {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "clip.mp4")
-	runTool(t, "ffmpeg", "-f lavfi -i testsrc2=rate=25:size="+size+" -frames:v 40 -c:v libx264 -threads 1 -video_track_timescale 1000"+
-		" -x264-params keyint=10:scenecut=0:repeat-headers=1:b-adapt=0:"+x264Options, path)
+	encoder := [...]string{
+		media.CodecH264: "libx264 -x264-params ",
+		media.CodecH265: "libx265 -preset veryfast -x265-params log-level=none:pools=1:frame-threads=1:info=0:min-keyint=10:",
+	}[codec]
+	runTool(t, "ffmpeg", "-f lavfi -i testsrc2=rate=25:size="+size+" -frames:v 40 -threads 1 -video_track_timescale 1000 -c:v "+
+		encoder+"keyint=10:scenecut=0:repeat-headers=1:b-adapt=0:"+options, path)
 	var probe struct {
 		Packets []struct {
 			Pts, Dts  int
@@ -77,8 +87,8 @@ func encodeClip(t *testing.T, size, x264Options string, delay time.Duration) ([]
 			CaptureTime:        testStart.Add(delay + time.Duration(packet.Dts-probe.Packets[0].Dts)*time.Millisecond),
 			PresentationOffset: time.Duration(packet.Pts-packet.Dts+probe.Packets[0].Dts) * time.Millisecond,
 		})
-		if packet.Flags[0] == 'K' {
-			frames[i].Flags = media.FlagKeyframe
+		if frames[i].Flags = codec.Flags(); packet.Flags[0] == 'K' {
+			frames[i].Flags |= media.FlagKeyframe
 		}
 	}
 	pictures := decodePictures(t, path)

@@ -1,0 +1,137 @@
+// H.265 from real encoders, in Firefox, which decodes it with the system's ffmpeg, and in a browser that has no decoder.
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { launchBrowser, launchFirefox, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { Cluster, runCommand } from "./harness/cluster.js";
+import { extractArchive, playReport } from "./harness/export-archive.js";
+import { encodeH265Clip, hashPictures, listH265Sources } from "./harness/h265-sources.js";
+import { Tile } from "./harness/tile.js";
+
+const FRAME_RATE = 15;
+const cluster = await Cluster.start();
+const [chromium, firefox] = await Promise.all([launchBrowser(), launchFirefox()]);
+after(() => Promise.all([chromium.close(), firefox.close(), cluster.stop()]));
+
+async function startAgent(t, name, ...flags) {
+  const { cameraId, agent } = await cluster.startAgent(name, ...flags);
+  t.after(() => agent.kill("SIGKILL"));
+  return cameraId;
+}
+
+/** Exports a period once it is saved, verifies the archive, and returns its directory and its manifest. */
+async function exportPeriod(cameraId, start, end) {
+  const period = `start=${new Date(start).toISOString()}&end=${new Date(end).toISOString()}`;
+  await waitUntil("the period is saved", async () => {
+    const { ranges } = await cluster.requestJSON("GET", `/cameras/${cameraId}/timeline?${period}`);
+    return ranges.at(-1).state === "saved" && ranges.every(({ state }) => state !== "not_uploaded" && state !== "unavailable");
+  });
+  const archive = join(cluster.directory, `export-${cameraId}.zip`);
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  await writeFile(archive, (await fetch(`${cluster.addresses[0]}/api/v1/export?camera=${cameraId}&${period}`, { headers })).body);
+  const { fingerprint } = await cluster.requestJSON("GET", "/export-key");
+  await runCommand(cluster.binary, ["verify", archive, "--fingerprint", fingerprint]);
+  const directory = await extractArchive(archive);
+  return { directory, manifest: JSON.parse(await readFile(join(directory, "manifest.json"))) };
+}
+
+async function checkExport({ cameraId, referencePath, isLive }, start, end) {
+  const { directory, manifest } = await exportPeriod(cameraId, start, end);
+  const files = manifest.cameras[0].files.filter(({ track }) => track === "video");
+  assert.deepEqual(files.map((file) => file.video_codec), ["h265"]);
+  const [exported, reference] = await Promise.all([join(directory, files[0].name), referencePath].map(hashPictures));
+  assert.equal(exported.errors, "");
+  assert.equal(exported.hashes.length, files[0].frame_count);
+  assert.ok(exported.hashes.length >= 0.9 * FRAME_RATE * (end - start) / 1000);
+  // The period can end between a picture and the B-frames that are shown before it.
+  const hashes = exported.hashes.slice(0, -2);
+  const offset = reference.hashes.indexOf(hashes[0]);
+  assert.deepEqual(hashes, hashes.map((_, index) => reference.hashes[isLive ? offset + index : (offset + index) % reference.hashes.length]));
+  return directory;
+}
+
+test("every kind of source is live in Firefox through a node's death, and its export decodes to the same pictures", async (t) => {
+  const sources = await listH265Sources(t, cluster.directory, await cluster.callMethod("startRTSPRelay"));
+  for (const source of sources) source.cameraId = await startAgent(t, source.name, ...source.flags);
+  for (const { cameraId, startEncoder } of sources) {
+    await waitUntil("the agent has connected", async () => (await cluster.requestJSON("GET", `/cameras/${cameraId}`)).agent_version);
+    startEncoder?.();
+  }
+  const page = await openTestPage(t, firefox);
+  await signInWithLink(page, cluster, `/?cameras=${sources.map(({ cameraId }) => cameraId)}`);
+  const checkTiles = async () => {
+    const now = Date.now();
+    for (const { name, cameraId } of sources) {
+      const tile = new Tile(page, cameraId);
+      await tile.startRecording();
+      await tile.waitForPictureTime((time) => time > now).then(() => tile.waitForMark("live")).then(() => tile.waitForMotion(2))
+        .catch((cause) => assert.fail(new Error(name, { cause })));
+    }
+  };
+  await checkTiles();
+  const start = Date.now();
+  // The page is connected to the first node, and the cameras' owners are spread over all three.
+  await cluster.callMethod("killNode", 0);
+  await checkTiles();
+  const end = Date.now();
+  await cluster.callMethod("restoreNode", 0);
+  await page.goto("about:blank");
+  let directory;
+  for (const source of sources) await t.test(source.name, async () => void (directory = await checkExport(source, start, end)));
+  assert.deepEqual(await playReport(page, directory), { hasVideo: true, hasAudio: false });
+  await page.getByText("VLC media player").waitFor();
+});
+
+test("Firefox replays H.265 and steps through its pictures in order", async (t) => {
+  const cameraId = await startAgent(t, "Stepped", "--source", await encodeH265Clip(join(cluster.directory, "stepped.mp4")), "--loop");
+  const page = await openTestPage(t, firefox);
+  await signInWithLink(page, cluster, `/?cameras=${cameraId}`);
+  const tile = new Tile(page, cameraId);
+  await tile.startRecording();
+  const firstTime = await tile.waitForPictureTime(Boolean);
+  await tile.waitForPictureTime((time) => time > firstTime + 3000);
+  await signInWithLink(page, cluster, `/?cameras=${cameraId}&time=${new Date(Math.ceil(firstTime + 2010)).toISOString()}&paused`);
+  await waitUntil("the paused picture is drawn", () => tile.locator.evaluate((element) => element.classList.contains("has-picture")));
+  await tile.startRecording();
+  // A GOP has 15 pictures, so both directions pass a CRA picture and its RASL pictures.
+  const thumbnails = new Map();
+  let index = 0;
+  for (const direction of [...Array(17).fill(-1), ...Array(16).fill(1)]) {
+    await page.keyboard.press(direction < 0 ? "," : ".");
+    index += direction;
+    await tile.waitForPictureTime((time) => Math.round((time - firstTime - 2000) * FRAME_RATE / 1000) === index);
+    const thumbnail = (await tile.readThumbnail()).join();
+    assert.equal(thumbnails.get(index) ?? thumbnail, thumbnail, `picture ${index}`);
+    thumbnails.set(index, thumbnail);
+  }
+  assert.equal(new Set(thumbnails.values()).size, 17);
+});
+
+test("a browser with no decoder shows the H.264 low rate, labeled, or else says what to do", async (t) => {
+  const [mainClip, lowClip] = [await encodeH265Clip(join(cluster.directory, "fallback.mp4")), join(cluster.directory, "low.mp4")];
+  await runCommand("ffmpeg", ["-i", mainClip, ..."-c:v libx264 -g 15 -bf 0 -s 128x72 -b:v 20k".split(" "), lowClip]);
+  const cameraIds = [
+    await startAgent(t, "With low rate", "--source", mainClip, "--low-source", lowClip, "--loop"),
+    await startAgent(t, "Without low rate", "--source", mainClip, "--loop"),
+  ];
+  for (const refusesOnlyTheStream of [false, true]) {
+    const page = await openTestPage(t, chromium);
+    // The page then offers H.265, and the worker's decoder refuses it, as one without Main 10 does.
+    if (refusesOnlyTheStream) await page.addInitScript(() => void (VideoDecoder.isConfigSupported = async () => ({ supported: true })));
+    const [fallbackTile, emptyTile] = cameraIds.map((cameraId) => new Tile(page, cameraId));
+    const checkTiles = async (mark, query) => {
+      await signInWithLink(page, cluster, `/?cameras=${cameraIds}${query}`);
+      await fallbackTile.waitForMark(mark);
+      await fallbackTile.waitForMotion(2);
+      await fallbackTile.locator.getByText("low quality").waitFor();
+      await emptyTile.locator.getByText("This browser cannot decode H.265").waitFor();
+    };
+    await checkTiles("live", "");
+    await fallbackTile.locator.getByText("No H.265 decoder").waitFor();
+    await fallbackTile.startRecording();
+    const watchedTime = await fallbackTile.waitForPictureTime(Boolean);
+    await fallbackTile.waitForPictureTime((time) => time > watchedTime + 2000);
+    await checkTiles("replay", `&time=${new Date(watchedTime).toISOString()}`);
+  }
+});
