@@ -87,8 +87,8 @@ func (w *annexBWriter) writeItem(item client.ReplayItem) error {
 	if w.codec == nil {
 		w.codec = &codec
 	} else if codec != *w.codec {
-		return fmt.Errorf("the video changes from %s to %s, and one stream cannot hold both; replay the rest with --start %s, or export the period",
-			w.codec.DisplayName(), codec.DisplayName(), frame.CaptureTime)
+		return fmt.Errorf("the video changes from %s to %s, and one stream cannot hold both; replay the rest with --start %q, or export the period",
+			w.codec.DisplayName(), codec.DisplayName(), frame.CaptureTime.String())
 	} else if w.filter.StartsDecoding(frame) {
 		payload = video.BuildRestartPayload(frame)
 	}

@@ -82,7 +82,7 @@ func TestH265ReachesOnlyTheReadersThatCanDecodeIt(t *testing.T) {
 			hashes, log, err := c.runReplayCommand(cluster, "5m")
 			require.Error(t, err)
 			require.Equal(t, h265Hashes, hashes)
-			start := regexp.MustCompile(`changes from H.265 \(HEVC\) to H.264.* --start (\S+),`).FindStringSubmatch(log)
+			start := regexp.MustCompile(`changes from H.265 \(HEVC\) to H.264.* --start "(\S+)",`).FindStringSubmatch(log)
 			require.NotNil(t, start, log)
 			hashes, log, err = c.runReplayCommand(cluster, start[1])
 			require.NoError(t, err, log)

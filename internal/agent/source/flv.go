@@ -43,6 +43,9 @@ func newFLVDemuxer(s *stream) *flvDemuxer {
 //	| 1, frame type, packet type | FourCC      | composition time, for flvCodedFrames   | data |
 func (d *flvDemuxer) addVideoTag(tag []byte, decodeTime time.Duration) error {
 	const enhancedFlag, commandFrameType, timeSize = 0x80, 5, 3
+	if len(tag) > 0 && tag[0]&(enhancedFlag|0x0f) == enhancedFlag|flvMultitrack {
+		tag = extractDefaultTrack(tag)
+	}
 	if len(tag) < enhancedHeaderSize || tag[0]>>4&7 == commandFrameType {
 		return nil
 	}

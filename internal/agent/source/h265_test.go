@@ -193,6 +193,30 @@ func TestEnhancedRTMPTakesH265ParameterSetsFromItsSequenceStart(t *testing.T) {
 	require.Equal(t, testInterval, frames[0].PresentationOffset)
 }
 
+func TestDefaultTrackOfAMultitrackTagIsRecorded(t *testing.T) {
+	for tag, expected := range map[string]string{
+		"\x96\x03hvc1\x00main":                                    "\x93hvc1main",
+		"\x96\x03hvc1\x01low":                                     "",
+		"\xa6\x11avc1\x01\x00\x00\x03low\x00\x00\x00\x04main":     "\xa1avc1main",
+		"\x96\x20avc1\x01\x00\x00\x03lowhvc1\x00\x00\x00\x04main": "\x90hvc1main",
+		"\x96\x13hvc1\x00\x00\x00\x05main":                        "",
+	} {
+		require.Equal(t, expected, string(extractDefaultTrack([]byte(tag))), "%q", tag)
+	}
+	_, original := readH265Config(t)
+	var frames []*timedFrame
+	demuxer := newFLVDemuxer(newTestStream(&frames))
+	for _, frame := range original {
+		require.NoError(t, demuxer.addVideoTag(append([]byte("\xa6\x03hvc1\x00"), frame.Payload...), frame.decodeTime))
+	}
+	require.Equal(t, listTimedPayloads(original), listTimedPayloads(frames))
+}
+
+func FuzzExtractDefaultTrack(f *testing.F) {
+	f.Add([]byte("\x96\x20avc1\x01\x00\x00\x03lowhvc1\x00\x00\x00\x04main"))
+	f.Fuzz(func(t *testing.T, tag []byte) { require.LessOrEqual(t, len(extractDefaultTrack(tag)), len(tag)) })
+}
+
 func FuzzH265VideoTags(f *testing.F) {
 	config, frames := readH265Config(f)
 	f.Add(config, frames[0].Payload, frames[1].Payload)

@@ -52,7 +52,13 @@ async function listTransports(directory, tool, relayUrl) {
       ffmpeg: `-flush_packets 1 -f hevc ${rawPipe}`,
       gstreamer: `video/x-h265,stream-format=byte-stream ! filesink buffer-mode=unbuffered location=${rawPipe}`,
     },
-    ...RTMP_TOOLS && { RTMP: { source: `rtmp://${rtmp}/live/key`, ffmpeg: `-f flv rtmp://${rtmp}/live/key`, gstreamer: `eflvmux streamable=true ! rtmp2sink location=rtmp://${rtmp}/live/key` } },
+    ...RTMP_TOOLS && {
+      RTMP: {
+        source: `rtmp://${rtmp}/live/key`,
+        ffmpeg: `-f flv rtmp://${rtmp}/live/key`,
+        gstreamer: `flv.video eflvmux name=flv streamable=true video::flv-track-mode=multitrack ! rtmp2sink location=rtmp://${rtmp}/live/key`,
+      },
+    },
   };
 }
 
