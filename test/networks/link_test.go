@@ -39,6 +39,8 @@ type linkConfig struct {
 	delay time.Duration
 	loss  float64
 	kbps  int
+	// newCapacity, if set, returns for each direction a function that gives the current kbps.
+	newCapacity func() func() int
 }
 
 // link is a modem: two TAP devices, between which the test passes the packets.
@@ -118,6 +120,10 @@ func (l *link) forwardPackets(from, to *os.File, isUplink bool) {
 		seed, byteCount = seed+1, &l.uplinkBytes
 	}
 	random, buffer, busyUntil := rand.New(rand.NewPCG(seed, 0)), make([]byte, 2000), time.Now()
+	getKbps := func() int { return l.kbps }
+	if l.newCapacity != nil {
+		getKbps = l.newCapacity()
+	}
 	for {
 		size, err := from.Read(buffer)
 		if err != nil {
@@ -138,8 +144,8 @@ func (l *link) forwardPackets(from, to *os.File, isUplink bool) {
 		if now := time.Now(); busyUntil.Before(now) {
 			busyUntil = now
 		}
-		if l.kbps > 0 {
-			busyUntil = busyUntil.Add(time.Duration(8*parsed.size) * time.Millisecond / time.Duration(l.kbps))
+		if kbps := getKbps(); kbps > 0 {
+			busyUntil = busyUntil.Add(time.Duration(8*parsed.size) * time.Millisecond / time.Duration(kbps))
 		}
 		flights <- flight{bytes.Clone(buffer[:size]), busyUntil.Add(l.delay)}
 	}

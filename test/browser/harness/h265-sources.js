@@ -2,14 +2,19 @@
 import { execFileSync, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { existsSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { runCommand } from "./cluster.js";
 
 /** CRA pictures with RASL pictures before them, as x265 makes by default. */
 const X265_PARAMETERS = "log-level=none:pools=1:frame-threads=1:info=0:keyint=15:min-keyint=15:scenecut=0:b-adapt=0:bframes=3";
-/** The bin directory of ffmpeg 6.1 and GStreamer 1.28 or later, which can publish enhanced RTMP. Debian 12's cannot. */
-const RTMP_TOOLS = process.env.TEST_RTMP_TOOLS;
+/** Debian 12's tools cannot publish enhanced RTMP. .ci/install-packages installs an ffmpeg that can, and GStreamer can from 1.28 on. */
+const RTMP_PUBLISHERS = {
+  ffmpeg: [fileURLToPath(new URL("../../../bin/ffmpeg-whip/bin/ffmpeg", import.meta.url))].find(existsSync),
+  gstreamer: process.env.TEST_GST_LAUNCH_1_28,
+};
 
 /** Encodes a clip of 4 s with libx265. */
 export async function encodeH265Clip(path, flags = "") {
@@ -52,7 +57,7 @@ async function listTransports(directory, tool, relayUrl) {
       ffmpeg: `-flush_packets 1 -f hevc ${rawPipe}`,
       gstreamer: `video/x-h265,stream-format=byte-stream ! filesink buffer-mode=unbuffered location=${rawPipe}`,
     },
-    ...RTMP_TOOLS && {
+    ...RTMP_PUBLISHERS[tool] && {
       RTMP: {
         source: `rtmp://${rtmp}/live/key`,
         ffmpeg: `-f flv rtmp://${rtmp}/live/key`,
@@ -90,7 +95,7 @@ export async function listH265Sources(t, directory, relayUrl) {
     { name: "gstreamer MP4", flags: ["--source", gstreamerClip, "--loop"], referencePath: gstreamerClip },
   ];
   for (const [kind, { source, ffmpeg }] of Object.entries(await listTransports(directory, "ffmpeg", relayUrl))) {
-    const program = kind === "RTMP" ? join(RTMP_TOOLS, "ffmpeg") : "ffmpeg";
+    const program = kind === "RTMP" ? RTMP_PUBLISHERS.ffmpeg : "ffmpeg";
     const startEncoder = () => startTool(t, program, `-v error -y -re -stream_loop -1 -i ${clip} -c copy -muxdelay 0 ${ffmpeg}`);
     sources.push({ name: `ffmpeg ${kind}`, flags: ["--source", source], referencePath: clip, startEncoder });
   }
@@ -100,8 +105,8 @@ export async function listH265Sources(t, directory, relayUrl) {
     const startEncoder = () => {
       if (kind !== "RTMP") return startTool(t, "gst-launch-1.0", `-q ${encoder} ! h265parse config-interval=-1 ! ${gstreamer}`);
       // conda-forge's GStreamer has no x265enc.
-      const receiver = `${join(RTMP_TOOLS, "gst-launch-1.0")} -q fdsrc ! tsdemux latency=0 ! h265parse ! ${gstreamer} sync=false`;
-      const publisher = spawn(receiver.split(" ")[0], receiver.split(" ").slice(1), { stdio: ["pipe", "ignore", "inherit"] });
+      const receiver = `-q fdsrc ! tsdemux latency=0 ! h265parse ! ${gstreamer} sync=false`;
+      const publisher = spawn(RTMP_PUBLISHERS.gstreamer, receiver.split(" "), { stdio: ["pipe", "ignore", "inherit"] });
       const child = spawn("gst-launch-1.0", `-q ${encoder} ! h265parse config-interval=-1 ! mpegtsmux ! fdsink`.split(" "), { stdio: ["ignore", publisher.stdin, "inherit"] });
       t.after(() => [child, publisher].forEach((started) => started.kill("SIGKILL")));
       return child;
