@@ -137,7 +137,7 @@ func (m *Mesh) sendHeartbeat(p *peer) {
 		return
 	}
 	if p.role.isLocal {
-		next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), *m.load.Load()
+		next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), m.getLoad()
 	}
 	next.NeedsLink, next.SentAt = m.needsLink(p), media.Now()
 	message, _ := cbor.Marshal(next) // Every field is encodable.

@@ -9,6 +9,8 @@ type Load struct {
 	IngestKbps uint32
 	// FeedCount counts the subscriptions of its viewers.
 	FeedCount uint32
+	// PauseMs is the time for which the process has recently paused, however briefly. The mesh sets it.
+	PauseMs uint32
 }
 
 // GetUtilization returns the used share of the CPU, or zero before the first measurement.
@@ -22,9 +24,15 @@ func (l Load) HasRoom() bool { return l.GetUtilization() < 0.7 }
 // SetLoad replaces this node's Load.
 func (m *Mesh) SetLoad(load Load) { m.load.Store(&load) }
 
+func (m *Mesh) getLoad() Load {
+	load := *m.load.Load()
+	load.PauseMs = m.pauseMs.Load()
+	return load
+}
+
 // ListLoads returns the latest Load of each node of this subcluster, this one included. Observers get no call for a change.
 func (m *Mesh) ListLoads() map[NodeID]Load {
-	loads := map[NodeID]Load{m.config.Self.Node: *m.load.Load()}
+	loads := map[NodeID]Load{m.config.Self.Node: m.getLoad()}
 	for node, p := range *m.peers.Load() {
 		p.mutex.Lock()
 		if p.role.isLocal {

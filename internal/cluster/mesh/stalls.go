@@ -9,8 +9,9 @@ import (
 // Each node measures the pauses of its own heartbeat ticks, as when its host lends the CPU to other tenants. It knows of a
 // stall sooner than its peers, and also of those that are too short for a suspicion. See journal/stalling-hosts.md.
 const (
-	// minStall is the shortest delay of a tick that counts.
+	// A tick that is delayed by minStall is a stall. Pauses from minPause on harm no video, but are an early sign of stalls.
 	minStall = heartbeatInterval
+	minPause = 10 * time.Millisecond
 	// A stall counts for at most maxStall, or twice that in stallMeter.total, so that one long pause is no lasting trouble.
 	maxStall = 250 * time.Millisecond
 	// A node is stalling from stallingThreshold, if it has stallingFactor times the stalls of the steady nodes. Uniform overload
@@ -18,8 +19,6 @@ const (
 	stallingThreshold  = maxStall + minStall
 	stallingFactor     = 4
 	stallingHysteresis = 2
-	// At least two nodes, and 1/steadyDivisor of the subcluster, must be steady.
-	steadyDivisor = 4
 	// recentStallMemory and stallMemory are the time constants with which stalls are forgotten.
 	recentStallMemory = 15 * time.Second
 	stallMemory       = 2 * time.Minute
@@ -27,8 +26,9 @@ const (
 	degradedDivisor = 10
 )
 
-// stallMeter holds two decaying sums of this process's stalls: recent decides where video goes, and total which nodes vote.
-type stallMeter struct{ recent, total time.Duration }
+// stallMeter holds decaying sums of this process's delays: recent decides whether video leaves, pauses where it goes, and total
+// which nodes vote.
+type stallMeter struct{ recent, pauses, total time.Duration }
 
 // observeTick takes a tick that has followed the previous one by interval.
 func (s *stallMeter) observeTick(interval time.Duration, isDegraded bool) {
@@ -36,12 +36,19 @@ func (s *stallMeter) observeTick(interval time.Duration, isDegraded bool) {
 		return time.Duration(float64(sum) * math.Exp(-float64(interval)/float64(memory)))
 	}
 	s.recent, s.total = decay(s.recent, recentStallMemory), decay(s.total, stallMemory)
-	if delay := interval - heartbeatInterval; delay >= minStall {
+	delay := interval - heartbeatInterval
+	if s.pauses = decay(s.pauses, recentStallMemory); delay >= minPause {
+		s.pauses += min(delay, maxStall)
+	}
+	if delay >= minStall {
 		s.recent, s.total = s.recent+min(delay, maxStall), s.total+min(delay, 2*maxStall)
 	} else if isDegraded {
 		s.total += interval / degradedDivisor
 	}
 }
+
+// GetMinSteadyCount returns the least number of nodes on which a subcluster concentrates its video: a quarter, and at least two.
+func GetMinSteadyCount(nodeCount int) int { return max((nodeCount+3)/4, 2) }
 
 // detectStalling reports whether a node with the recent stall time own should give up its video. others holds the times of those
 // other nodes of its subcluster that could take it, and nodeCount is the size of that subcluster.
@@ -51,13 +58,14 @@ func detectStalling(wasStalling bool, own time.Duration, others []time.Duration,
 		threshold, factor = threshold/stallingHysteresis, factor/stallingHysteresis
 	}
 	steady := slices.DeleteFunc(others, func(other time.Duration) bool { return factor*other > own })
-	return own >= threshold && len(steady) >= 2 && steadyDivisor*len(steady) >= nodeCount
+	return own >= threshold && len(steady) >= GetMinSteadyCount(nodeCount)
 }
 
 // updateStalls takes a tick that has followed the previous one by interval.
 func (m *Mesh) updateStalls(interval time.Duration) {
 	m.stalls.observeTick(interval, m.IsDegraded())
 	m.stallTime.Store(int64(m.stalls.total))
+	m.pauseMs.Store(uint32(m.stalls.pauses.Milliseconds()))
 	m.metrics.stallSeconds.Set(m.stalls.total.Seconds())
 	var others []time.Duration
 	nodeCount := 1

@@ -22,6 +22,7 @@ func (v *View) ApplyLoads(loads map[mesh.NodeID]mesh.Load) {
 	for _, node := range v.nodes {
 		node.Load = loads[node.Info.ID]
 	}
+	v.markUnsteadyNodes()
 }
 
 func (v *View) getCameraTraffic(node *Node) float64 {
@@ -63,7 +64,7 @@ func (v *View) PlanViewerFlows(now media.Instant) []Flow {
 
 // planViewerEvacuation divides feedCount among the steady nodes that have room. The node with the fewest feeds comes first.
 func (v *View) planViewerEvacuation(feedCount float64) (flows []Flow) {
-	steady := filterNodes(v.nodes, func(node *Node) bool { return node.isCandidate() && node.Penalty() == 0 && node.hasRoom() })
+	steady := filterNodes(v.nodes, func(node *Node) bool { return node.isCandidate() && node.getArrivalPenalty() == 0 && node.hasRoom() })
 	slices.SortStableFunc(steady, func(a, b *Node) int { return cmp.Compare(a.Load.FeedCount, b.Load.FeedCount) })
 	for _, node := range steady {
 		flows = append(flows, Flow{To: node, Amount: max(feedCount/float64(len(steady)), viewerFeedCount), MaxItem: 2 * feedCount})

@@ -48,7 +48,7 @@ func (v *View) Loads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
 // ChooseOwner returns the fittest, least loaded node of the subcluster that has a possible replica, or nil.
 func (v *View) ChooseOwner(camera media.CameraID) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
-		return node.Penalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
+		return node.getArrivalPenalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
 	})
 }
 

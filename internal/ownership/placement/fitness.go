@@ -1,6 +1,11 @@
 package placement
 
-import "example.com/fieldcam/internal/media"
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
 
 // Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
 // no better one, so that live video goes on.
@@ -32,8 +37,36 @@ func (n *Node) Penalty() int {
 	}
 }
 
-// PartnerPenalty returns the penalty of n as the replica of owner.
-func (n *Node) PartnerPenalty(owner *Node) int { return n.Penalty() + n.getLinkPenalty(owner) }
+// getArrivalPenalty is Penalty for a node that would get a new role. Hosts often begin to stall together, and cameras would
+// otherwise move to those whose first long stall is still to come.
+func (n *Node) getArrivalPenalty() int {
+	if n.isUnsteady {
+		return max(n.Penalty(), penaltyStalling)
+	}
+	return n.Penalty()
+}
+
+// markUnsteadyNodes leaves at least as many nodes unmarked as mesh.Health.Stalling requires to be steady.
+func (v *View) markUnsteadyNodes() {
+	const pauseFactor, pauseMarginMs = 2, 30
+	var pauses []uint32
+	for _, node := range v.nodes {
+		if node.isCandidate() && node.Penalty() == 0 {
+			pauses = append(pauses, node.Load.PauseMs)
+		}
+	}
+	slices.Sort(pauses)
+	steadyCount := mesh.GetMinSteadyCount(len(v.nodes))
+	hasStalls := len(pauses) > steadyCount && slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Health.Stalling })
+	for _, node := range v.nodes {
+		node.isUnsteady = hasStalls && node.Load.PauseMs > pauseFactor*pauses[steadyCount-1]+pauseMarginMs
+	}
+}
+
+// PartnerPenalty returns the penalty of n as a new replica of owner.
+func (n *Node) PartnerPenalty(owner *Node) int {
+	return n.getArrivalPenalty() + n.getLinkPenalty(owner)
+}
 
 func (n *Node) getLinkPenalty(owner *Node) int {
 	switch {
@@ -110,7 +143,7 @@ func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
 		return to.StableAt()
 	case urgency == UrgencyWatched && (to.hasRoom() || from.Health.Degraded && (to.Load.HasRoom() || from.Load.HasRoom())):
 		return 0
-	case urgency == UrgencyStreaming && to.hasRoom() && to.Penalty() == 0:
+	case urgency == UrgencyStreaming && to.hasRoom() && to.getArrivalPenalty() == 0:
 		return max(from.GetSheddingTime(), to.TrustedAt())
 	default:
 		return media.Never
@@ -127,7 +160,7 @@ func newHandOver(members Members, dueAt media.Instant) HandOver {
 // planSuccession makes a fitter replica the owner. With a standby that needs only a promise, and the new owner then replaces the old one.
 func (v *View) planSuccession(camera media.CameraID, current Members, urgency Urgency) HandOver {
 	penalty := getUrgentPenalty(current.Owner, urgency)
-	if current.Replica.Penalty() >= penalty {
+	if current.Replica.getArrivalPenalty() >= penalty {
 		return HandOver{}
 	}
 	next, dueAt := v.PromoteReplica(camera, current), getMoveTime(current.Owner, current.Replica, urgency)
@@ -142,9 +175,15 @@ func (v *View) planSuccession(camera media.CameraID, current Members, urgency Ur
 
 // planNewReplica prefers the standby, which has the frames of a watched camera already.
 func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Urgency) HandOver {
-	owner := current.Owner
-	penalty := getUrgentPenalty(current.Replica, urgency) + current.Replica.getLinkPenalty(owner)
-	if urgency != UrgencyWatched { // It would only congest the next link.
+	owner, cause := current.Owner, current.Replica
+	penalty := getUrgentPenalty(current.Replica, urgency)
+	switch {
+	case owner.IsOnlySlow() && urgency != UrgencyIdle && penalty <= penaltyStalling: // The owner needs a successor.
+		cause, penalty = owner, current.Replica.getArrivalPenalty()
+	case penalty == penaltyStalling && current.Standby != nil && current.Standby.Penalty() == 0: // Either one accepts a frame.
+		penalty = 0
+	}
+	if penalty += current.Replica.getLinkPenalty(owner); urgency != UrgencyWatched { // It would only congest the next link.
 		penalty &^= penaltyCongestedLink
 	}
 	if penalty == 0 {
@@ -158,16 +197,17 @@ func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Ur
 		best = standby
 	}
 	next := v.ReplaceReplica(camera, current, best)
-	return newHandOver(next, getMoveTime(current.Replica, best, urgency))
+	return newHandOver(next, getMoveTime(cause, best, urgency))
 }
 
-// planNewStandby leaves a slow standby to a camera that nobody watches, because it gets none of its frames.
+// planNewStandby keeps a standby that stalls, because nothing waits for it. It keeps a degraded one for a camera that nobody watches,
+// because it gets none of its frames.
 func (v *View) planNewStandby(camera media.CameraID, current Members, urgency Urgency) HandOver {
 	if urgency != UrgencyWatched {
 		urgency = UrgencyIdle
 	}
 	standby := current.Standby
-	if standby != nil && getUrgentPenalty(standby, urgency) == 0 {
+	if standby != nil && getUrgentPenalty(standby, urgency) <= penaltyStalling {
 		return HandOver{}
 	}
 	next := Members{current.Owner, current.Replica, v.ChooseStandby(camera, current.Owner, current.Replica)}

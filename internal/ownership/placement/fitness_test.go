@@ -26,7 +26,10 @@ func TestHandOverImprovesTheMembers(t *testing.T) {
 	}{
 		"fit members":               {domains: "abcd", urgency: UrgencyWatched, current: ids{1, 2, 3}},
 		"stalling owner":            {"abcd", []mesh.Health{stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{2, 3, 1}, 0},
-		"stalling owner, unwatched": {"abcd", []mesh.Health{stalling}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"stalling owner, unwatched": {"abcd", []mesh.Health{stalling}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingStalls},
+		"degraded owner, unwatched": {"abcd", []mesh.Health{degraded}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"stalling replica":          {"abcd", []mesh.Health{fit, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
+		"both others stall":         {"abcd", []mesh.Health{fit, stalling, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 4, 3}, 0},
 		"stalling owner, idle":      {"abcd", []mesh.Health{stalling}, false, UrgencyIdle, ids{1, 2, 3}, ids{}, 0},
 		"stalling owner, all busy":  {"abcd", []mesh.Health{stalling}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
 		"degraded owner, all busy":  {"abcd", []mesh.Health{degraded}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
@@ -70,5 +73,14 @@ func TestHandOverImprovesTheMembers(t *testing.T) {
 		} else {
 			assert.Equal(t, []ids{test.expected}, planned, name)
 		}
+	}
+}
+
+func TestCamerasAvoidANodeThatPausesOnlyWhileAnotherStalls(t *testing.T) {
+	for isStalling, expected := range map[bool]mesh.NodeID{false: 2, true: 3} {
+		view := NewView(mesh.Member{Node: 1, Process: 1})
+		observeNodes(view, 0, make([]string, 4), []mesh.Health{{Stalling: isStalling}, {}, {}, {}})
+		view.ApplyLoads(map[mesh.NodeID]mesh.Load{2: {PauseMs: 100}, 3: {PauseMs: 20}})
+		assert.Equal(t, expected, view.ChooseReplica(1, view.Node(1)).Info.ID)
 	}
 }

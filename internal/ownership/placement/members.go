@@ -41,13 +41,13 @@ func (v *View) ChooseMembers(camera media.CameraID, kept ...*Node) Members {
 // domain is a domain by itself.
 func (v *View) ChooseStandby(camera media.CameraID, owner, replica *Node) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
-		return node.Penalty(), v.loads[node.Info.ID].Standby, node.canBeStandbyOf(owner, replica)
+		return node.getArrivalPenalty(), v.loads[node.Info.ID].Standby, node.canBeStandbyOf(owner, replica)
 	})
 }
 
 // ReplaceReplica returns current with another replica. It keeps the standby if that is fit and in a third domain.
 func (v *View) ReplaceReplica(camera media.CameraID, current Members, replica *Node) Members {
-	if current.Replica = replica; current.Standby == nil || current.Standby.Penalty() > 0 || !current.Standby.canBeStandbyOf(current.Owner, replica) {
+	if current.Replica = replica; current.Standby == nil || current.Standby.getArrivalPenalty() > 0 || !current.Standby.canBeStandbyOf(current.Owner, replica) {
 		current.Standby = v.ChooseStandby(camera, current.Owner, replica)
 	}
 	return current

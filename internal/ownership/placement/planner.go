@@ -53,7 +53,7 @@ type planner struct {
 
 // isBalanced reports whether the node gives and takes traffic for the sake of balance.
 func (n *Node) isBalanced(now media.Instant) bool {
-	return n.isCandidate() && n.Penalty() == 0 && now >= n.TrustedAt()
+	return n.isCandidate() && n.getArrivalPenalty() == 0 && now >= n.TrustedAt()
 }
 
 // rateNodes returns the nodes that may give and take traffic, with their loads, and their mean traffic.

@@ -3,6 +3,7 @@ package placement
 import (
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -10,6 +11,9 @@ const (
 	// lastingDegradation is how long a node must be degraded before its unwatched cameras leave. One stall degrades it for 5 s.
 	// Time without degradation cancels half as much.
 	lastingDegradation = 8 * time.Second
+	// lastingStalls replaces it for a node that stalls. That costs an unwatched camera about as many bytes in 30 s as a move, and the
+	// mark outlasts the last stall by up to a minute.
+	lastingStalls = 2 * time.Minute
 	// A probation lasts StableDuration after the first trouble, and doubles with each relapse up to maxProbation.
 	maxProbation = 10 * time.Minute
 	// troubleMemory is the time after a probation in which new trouble is a relapse.
@@ -38,14 +42,24 @@ func (p *probation) recordTrouble(now media.Instant) {
 	p.troubledAt = now
 }
 
-// observeDegradation accounts for the time since the last call, in which the node was degraded if wasDegraded is set.
-func (p *probation) observeDegradation(now media.Instant, wasDegraded, isDegraded bool) {
-	if elapsed := now.Sub(p.observedAt); wasDegraded {
-		p.degradedTime, p.troubledAt = min(p.degradedTime+elapsed, 2*lastingDegradation), now
+func isSlow(health mesh.Health) bool { return health.Degraded || health.Stalling }
+
+// getSlowdown returns how many times more slowly than the clock degradedTime grows.
+func getSlowdown(health mesh.Health) time.Duration {
+	if health.Stalling {
+		return lastingStalls / lastingDegradation
+	}
+	return 1
+}
+
+// observeHealth accounts for the time since the last call, in which the node had the health previous.
+func (p *probation) observeHealth(now media.Instant, previous, next mesh.Health) {
+	if elapsed := now.Sub(p.observedAt); isSlow(previous) {
+		p.degradedTime, p.troubledAt = min(p.degradedTime+elapsed/getSlowdown(previous), 2*lastingDegradation), now
 	} else {
 		p.degradedTime = max(p.degradedTime-elapsed/2, 0)
 	}
-	if p.observedAt = now; isDegraded && !wasDegraded {
+	if p.observedAt = now; isSlow(next) && !isSlow(previous) {
 		p.recordTrouble(now)
 	}
 }
@@ -58,9 +72,9 @@ func (n *Node) TrustedAt() media.Instant {
 	return max(n.StableAt(), n.probation.troubledAt.Add(n.probation.duration))
 }
 
-// GetSheddingTime returns when a node that stays degraded has been so for lastingDegradation.
+// GetSheddingTime returns when a node that stays slow has been so for lastingDegradation, or lastingStalls.
 func (n *Node) GetSheddingTime() media.Instant {
-	return n.probation.observedAt.Add(lastingDegradation - n.probation.degradedTime)
+	return n.probation.observedAt.Add((lastingDegradation - n.probation.degradedTime) * getSlowdown(n.Health))
 }
 
 // GetCalmTime returns when no node of the subcluster has been suspected, returned or become degraded for StableDuration.

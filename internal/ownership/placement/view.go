@@ -26,10 +26,12 @@ type Node struct {
 	// Load is from the last View.ApplyLoads.
 	Load mesh.Load
 	// fitSince is when Penalty last became zero.
-	fitSince  media.Instant
-	isUnfit   bool
-	damping   damping
-	probation probation
+	fitSince media.Instant
+	// isUnsteady is set while some node stalls, and this one pauses more than the steadiest.
+	isUnsteady bool
+	isUnfit    bool
+	damping    damping
+	probation  probation
 	// hasBeenReachable refers to the current process.
 	hasBeenReachable bool
 	// isReachedByLink is set if a voter or another node with a link to this one reaches the node.
@@ -118,6 +120,7 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(v.nodes); v.reachesMajority && !reachedMajority {
 		v.majorityReachedAt = now
 	}
+	v.markUnsteadyNodes()
 	v.updateSubclusters(now, observation.Nodes)
 }
 
@@ -131,7 +134,7 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 		n.damping.recordLateness(now)
 	}
 	n.hasBeenReachable = state.Reachable || n.hasBeenReachable && state.Member == n.Member
-	n.probation.observeDegradation(now, n.Health.Degraded || n.Health.Stalling, state.Health.Degraded || state.Health.Stalling)
+	n.probation.observeHealth(now, n.Health, state.Health)
 	if state.Reachable != n.Reachable || state.Member.Process != n.Member.Process {
 		n.ChangedAt = now
 	}
