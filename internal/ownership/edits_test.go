@@ -13,7 +13,7 @@ import (
 )
 
 func TestRevokedTimeIsWithheldUntilApproved(t *testing.T) {
-	c := newTestCluster(t, 3, 1)
+	c := newTestCluster(t, 4, 1)
 	operator := c.getNonMember(c.claimCamera(testCamera).Configuration)
 	pending, err := operator.Revoke(t.Context(), []media.CameraID{testCamera})
 	require.NoError(t, err)
@@ -31,12 +31,12 @@ func TestRevokedTimeIsWithheldUntilApproved(t *testing.T) {
 	assert.Empty(t, approved.Withheld)
 }
 
-func TestRevocationIsPendingUntilAMemberOfTheLostPairReturns(t *testing.T) {
+func TestRevocationIsPendingUntilOneOfTwoLostMembersReturns(t *testing.T) {
 	c := newTestCluster(t, 4, 1)
 	first := c.claimCamera(testCamera)
 	c.killNodes(first.Owner.Node, first.Replica.Node)
-	second := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return r.Epoch > first.Epoch })
-	assert.Equal(t, []ownership.Configuration{first.Configuration}, second.Unsealed)
+	second := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return len(r.Unsealed) > 0 })
+	assert.True(t, second.Unsealed[0].IsSameAs(first.Configuration))
 
 	operator := c.getNonMember(first.Configuration)
 	pending, err := operator.Revoke(t.Context(), []media.CameraID{testCamera})

@@ -24,9 +24,6 @@ const (
 	logInterval         = time.Second
 )
 
-// usesStandbys gives each camera a third member where there is a third failure domain.
-const usesStandbys = false
-
 // Service is one process's ownership and replication.
 type Service struct {
 	config           Config
@@ -64,9 +61,7 @@ type queuedMessage struct {
 // New returns a Service that holds the last known records and handles its mesh messages.
 func New(config Config) *Service {
 	s := &Service{config: config, wakeup: make(chan struct{}, 1), coordinator: coordinator.New(media.Now(), config.Mesh.Self())}
-	if usesStandbys {
-		s.coordinator.EnableStandbys()
-	}
+	s.coordinator.EnableStandbys()
 	s.messages = make(chan queuedMessage, maxQueuedMessages)
 	s.topology.Store(placement.NewTopology(nil))
 	s.registerMetrics()

@@ -14,10 +14,11 @@ import (
 	"example.com/fieldcam/internal/ownership"
 )
 
-func TestReplicaTakesOverFromAKilledOwner(t *testing.T) {
+func TestReplicaTakesOverFromAKilledOwnerWithoutQuorum(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	first := c.claimCamera(testCamera)
 	assert.Equal(t, testSpool, first.EnrolledSpool)
+	c.control.SetQuorum(false)
 	c.killNodes(first.Owner.Node)
 	second := c.waitForRecord(testCamera, func(r *ownership.Record) bool { return r.Epoch > first.Epoch })
 	assert.Equal(t, first.Replica, second.Owner)
@@ -32,7 +33,7 @@ func TestHandOverReturnsWhenNoRecordNamesTheProcess(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newTestCluster(t, 3, 6)
+			c := newTestCluster(t, 4, 6)
 			for camera := range media.CameraID(6) {
 				c.claimCamera(camera + 1)
 			}
@@ -50,7 +51,7 @@ func TestHandOverWaitsForABrieflyUnavailablePeer(t *testing.T) {
 		c.claimCamera(camera + 1)
 	}
 	c.setHealth(2, mesh.Health{DiskStalled: true})
-	c.waitUntil("node 2 has no camera", func() bool { return c.nodes[1].Loads()[2] == ownership.Load{} })
+	c.waitUntil("node 2 owns no camera", func() bool { return c.nodes[1].Loads()[2].Owned == 0 })
 	c.setHealth(1, mesh.Health{Stopping: true})
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()

@@ -1,12 +1,14 @@
 package ownership_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -50,13 +52,14 @@ func TestClaimInAnotherSubclusterBindsItsMembers(t *testing.T) {
 	}
 }
 
-func TestRevocationSealsAPairOfAnotherSubcluster(t *testing.T) {
+func TestRevocationSealsTheMembersOfAnotherSubcluster(t *testing.T) {
 	c := newDividedCluster(t, 10)
 	claimed := c.claimElsewhere(10)
 	pending, err := c.nodes[3].Revoke(t.Context(), []media.CameraID{claimed.Camera})
 	require.NoError(t, err)
 	assert.Empty(t, pending)
-	assert.True(t, c.nodes[claimed.Owner.Node].hasSealed(claimed) || c.nodes[claimed.Replica.Node].hasSealed(claimed))
+	hasSealed := func(member mesh.Member) bool { return c.nodes[member.Node].hasSealed(claimed) }
+	assert.LessOrEqual(t, len(slices.DeleteFunc(claimed.ListMembers(), hasSealed)), 1)
 }
 
 func TestCameraThatSendsLeavesADeadSubcluster(t *testing.T) {

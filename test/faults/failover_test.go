@@ -14,12 +14,15 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
-func TestOneWayCutBetweenOwnerAndReplica(t *testing.T) {
+func TestOneWayCutsBetweenTheOwnerAndTheOtherMembers(t *testing.T) {
 	c := startTestCluster(t, 3, 3)
 	members := c.getMemberIndexes(c.cameras[0])
 	epoch := c.cameras[0].getState().epoch
 	require.NoError(t, c.CutLink(members[1], members[0]))
+	c.waitUntilLive(c.cameras...)
 
+	standby := 3 - members[0] - members[1]
+	require.NoError(t, c.CutLink(standby, members[0]))
 	c.waitUntil("the viewer has a newer epoch", func() bool { return c.cameras[0].getState().epoch > epoch })
 	c.waitUntilLive(c.cameras...)
 	require.NoError(t, c.Heal())
