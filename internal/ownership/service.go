@@ -61,7 +61,6 @@ type queuedMessage struct {
 // New returns a Service that holds the last known records and handles its mesh messages.
 func New(config Config) *Service {
 	s := &Service{config: config, wakeup: make(chan struct{}, 1), coordinator: coordinator.New(media.Now(), config.Mesh.Self())}
-	s.coordinator.EnableStandbys()
 	s.messages = make(chan queuedMessage, maxQueuedMessages)
 	s.topology.Store(placement.NewTopology(nil))
 	s.registerMetrics()

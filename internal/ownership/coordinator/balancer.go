@@ -46,7 +46,7 @@ func (c *Coordinator) findHandOver(camera media.CameraID, current record.Configu
 	if members.Owner == nil {
 		return placement.HandOver{}
 	}
-	return c.view.PlanHandOver(camera, members, urgency, c.usesStandbys && current.HasStandby() == (members.Standby != nil))
+	return c.view.PlanHandOver(camera, members, urgency, current.HasStandby() == (members.Standby != nil))
 }
 
 // hasFitterMembers reports whether planHandOver may move a camera that has the members of current.

@@ -55,7 +55,6 @@ func newTestCluster(t *testing.T, nodeCount mesh.NodeID) *testCluster {
 	c.stored.Configuration = record.Configuration{Epoch: 1, Owner: newMember(1), Replica: newMember(2), Standby: newMember(3)}
 	for id := range nodeCount {
 		c.nodes = append(c.nodes, &testNode{Coordinator: New(0, newMember(id+1))})
-		c.nodes[id].EnableStandbys()
 	}
 	c.observeNodes()
 	c.runFor(5 * time.Second)

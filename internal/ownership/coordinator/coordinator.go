@@ -58,7 +58,6 @@ type Coordinator struct {
 	// observedRevision is a revision that the view's node table is known to include.
 	observedRevision control.Revision
 	hasViewChanged   bool
-	usesStandbys     bool
 
 	// pollsViewUntil is the time until which a proposal waits for a late owner, of which the mesh tells no observer.
 	pollsViewUntil media.Instant
@@ -81,9 +80,6 @@ func New(now media.Instant, self mesh.Member) *Coordinator {
 		outbox:    outbox{notices: map[noticeKey]noticeOptions{}, messages: map[messageKey]*message{}},
 	}
 }
-
-// EnableStandbys lets this process choose configurations of three members.
-func (c *Coordinator) EnableStandbys() { c.usesStandbys = true }
 
 // View returns this process's view of the nodes. The caller must not modify it.
 func (c *Coordinator) View() *placement.View { return c.view }

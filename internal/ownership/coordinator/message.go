@@ -38,14 +38,16 @@ type notice struct {
 	// Proposal, if its Epoch is not zero, asks for a promise.
 	Proposal   proposal
 	NeedsReply bool
+	// HasWaitingViewer passes on that of a Report.
+	HasWaitingViewer bool
 	// Record, if set, spares the receiver the wait for its watch, which may be connected to a node that has just failed.
 	Record *record.Record
 }
 
 // noticeOptions select the optional fields of a notice.
 type noticeOptions struct {
-	proposal                   proposal
-	needsReply, includesRecord bool
+	proposal                                     proposal
+	needsReply, includesRecord, hasWaitingViewer bool
 }
 
 type noticeKey struct {
@@ -95,6 +97,9 @@ func (c *Coordinator) handleNotice(from mesh.Member, received *notice) {
 		c.noteSeals(camera, from.Node, received)
 		c.receiveProposal(camera, from, received)
 	}
+	if received.HasWaitingViewer {
+		camera.status.Demand |= media.DemandWatched
+	}
 	isSenderBehind := current != nil && received.Revision < current.Revision
 	if received.NeedsReply || isSenderBehind && received.FirstEpoch != current.GetFirstEpoch() {
 		c.queueNotice(from.Node, camera.id, noticeOptions{includesRecord: isSenderBehind})
@@ -113,7 +118,10 @@ func (c *Coordinator) queueNotice(to mesh.NodeID, camera media.CameraID, options
 		c.outbox.noticeKeys = append(c.outbox.noticeKeys, key)
 	}
 	c.outbox.notices[key] = noticeOptions{
-		cmp.Or(options.proposal, queued.proposal), options.needsReply || queued.needsReply, options.includesRecord || queued.includesRecord,
+		proposal:         cmp.Or(options.proposal, queued.proposal),
+		needsReply:       options.needsReply || queued.needsReply,
+		includesRecord:   options.includesRecord || queued.includesRecord,
+		hasWaitingViewer: options.hasWaitingViewer || queued.hasWaitingViewer,
 	}
 }
 
@@ -142,7 +150,7 @@ func (c *Coordinator) getOrCreateOutgoing(node mesh.NodeID, kind mesh.Kind) *mes
 
 // buildNotice describes the current state, which the data plane receives before the notice leaves.
 func (c *Coordinator) buildNotice(id media.CameraID, options noticeOptions) notice {
-	built := notice{Camera: id, Proposal: options.proposal, NeedsReply: options.needsReply}
+	built := notice{Camera: id, Proposal: options.proposal, NeedsReply: options.needsReply, HasWaitingViewer: options.hasWaitingViewer}
 	if current := c.records.Get(id); current != nil {
 		built.Revision, built.FirstEpoch, built.Epoch = current.Revision, current.GetFirstEpoch(), current.Epoch
 		if options.includesRecord {

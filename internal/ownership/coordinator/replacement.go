@@ -122,7 +122,7 @@ func (c *Coordinator) newConfiguration(camera *cameraState, members placement.Me
 	next := record.Configuration{
 		Epoch: max(camera.record.GetEndEpoch(), camera.minEpoch), Owner: members.Owner.Member, Replica: members.Replica.Member,
 	}
-	if members.Standby != nil && c.usesStandbys {
+	if members.Standby != nil {
 		next.Standby = members.Standby.Member
 	}
 	return next

@@ -51,7 +51,9 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		c.advanceEpoch(camera, report.PromisedEpoch)
 	}
 	if report.HasWaitingViewer {
-		camera.status.Demand |= media.DemandWatched
+		if camera.status.Demand |= media.DemandWatched; camera.record.Standby == c.self { // Only the replica proposes.
+			c.queueNotice(camera.record.Replica.Node, camera.id, noticeOptions{hasWaitingViewer: true})
+		}
 	} else if camera.record.Configuration == report.Record.Configuration {
 		if camera.status = report.Status; report.IsUnserved {
 			camera.isSending = true

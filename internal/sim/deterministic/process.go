@@ -90,7 +90,6 @@ func newProcess(n *node) *process {
 	s.checkRecovery(n, p.store)
 	p.startDataPlane()
 	p.coordinator = coordinator.New(0, p.self)
-	p.coordinator.EnableStandbys()
 	for _, kind := range coordinator.MessageKinds {
 		p.Handle(kind, func(from mesh.Member, data []byte) {
 			p.coordinator.HandleMessage(p.getNow(), from, data)

@@ -22,14 +22,6 @@ var (
 	restartCameraCount = flag.Int("restart-cameras", 800, "number of cameras in TestWholeClusterRestartReassignsEveryCamera")
 )
 
-var runsOpenBugs = flag.Bool("open-bugs", false, "run the cases that fail until an open bug is fixed")
-
-func skipOpenBug(t *testing.T) {
-	if !*runsOpenBugs {
-		t.Skip("-open-bugs is not set")
-	}
-}
-
 func TestRandomFaults(t *testing.T) { runSeeds(t, *seedCount, RunSeed) }
 
 func TestRandomSiteFaults(t *testing.T) {

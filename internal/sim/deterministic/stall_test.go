@@ -98,7 +98,6 @@ func TestNodeThatKeepsBeingDegradedLosesEachCameraOnce(t *testing.T) {
 }
 
 func TestViewerEndsTheDampingOfItsCamerasTakeover(t *testing.T) {
-	skipOpenBug(t)
 	s := startClaimedCluster(t, 4, 40)
 	for range 3 { // These false suspicions raise the damping to its limit. No proposal or commit can follow them.
 		s.scheduleAfter(1400*time.Millisecond, s.nodes[0].pauseProcess())
