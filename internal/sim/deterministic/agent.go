@@ -137,7 +137,7 @@ func (a *agent) sendDatagrams() {
 		}
 		edge, data := a.getEdge(datagram.Path, datagram.Port, datagram.Address), bytes.Clone(datagram.Payload)
 		a.crossPath(datagram.Path, func() {
-			if p := edge.process; p != nil {
+			if p := edge.process; p != nil && p.watchRevision > 0 {
 				p.receiveDatagram(a, datagram.Port, data)
 			}
 		})

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -133,7 +134,11 @@ func (c *controlStore) applyRequest(p *process, request *coordinator.Request) []
 func (c *controlStore) deliverWatch(p *process) {
 	revision := control.Revision(len(c.log))
 	if p.watchRevision < revision && p.node.watchStalls == 0 && c.isAvailableTo(p.node) {
-		p.coordinator.ApplyUpdate(p.getNow(), revision, c.log[p.watchRevision:], nil)
+		changed := c.log[p.watchRevision:]
+		if c.sim.config.WatchesSkipRecords {
+			changed = slices.DeleteFunc(slices.Clone(changed), func(logged *record.Record) bool { return logged != c.records[logged.Camera] })
+		}
+		p.coordinator.ApplyUpdate(p.getNow(), revision, changed, nil)
 		p.watchRevision = revision
 	}
 }

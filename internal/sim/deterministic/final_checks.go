@@ -18,6 +18,9 @@ const recoveryTimeout = 60 * time.Second
 func (s *Simulation) finishRun() (Summary, error) {
 	s.writeTrace("final checks start")
 	startedAt := s.now
+	for _, c := range s.cameras {
+		c.viewer.setAway(false)
+	}
 	s.runUntil(recoveryTimeout, func() error { return s.findDegradedCamera(startedAt) })
 	for _, c := range s.cameras {
 		c.isCapturing = false

@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -13,12 +12,11 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// findIncompleteCamera describes a camera that lacks a third member, or has one that is not running.
-func (s *Simulation) findIncompleteCamera() error {
+// findLostMember describes a camera that lacks a third member, or has one that is not running.
+func (s *Simulation) findLostMember() error {
 	for _, c := range s.cameras {
-		if current := c.getRecord(); !current.HasStandby() || current.HasUnendedConfigurations() ||
-			slices.ContainsFunc(current.ListMembers(), s.isLost) {
-			return fmt.Errorf("camera %d has %v after %v and %v", c.id, current.Configuration, current.Previous, current.Unsealed)
+		if current := c.getRecord(); !current.HasStandby() || slices.ContainsFunc(current.ListMembers(), s.isLost) {
+			return fmt.Errorf("camera %d has %v", c.id, current.Configuration)
 		}
 	}
 	return nil
@@ -28,58 +26,12 @@ func (s *Simulation) findIncompleteCamera() error {
 func startThreeMemberCluster(t *testing.T, config Config) *Simulation {
 	t.Helper()
 	s := startLiveCluster(t, config)
-	s.runUntil(20*time.Second, s.findIncompleteCamera)
+	s.runUntil(20*time.Second, s.findLostMember)
 	s.runFor(time.Second)
 	require.NoError(t, s.err)
 	s.summary = Summary{}
 	s.takePeakPictureAge()
 	return s
-}
-
-// domainFaults affect the nodes of one failure domain, which have at most one member of each camera.
-var domainFaults = []struct {
-	name  string
-	start func(s *Simulation, nodes []*node) (end func())
-}{
-	{"pause", (*Simulation).pauseNodes},
-	{"isolate", func(s *Simulation, nodes []*node) func() { return s.isolateNodes(nodes...) }},
-	{"false suspicion", func(s *Simulation, nodes []*node) func() { return applyToNodes(nodes, s.loseHeartbeats) }},
-	{"kill", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, false) }},
-	{"power loss", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, true) }},
-}
-
-// Each seed stops the control store, and then fails one domain at a time, up to three times. A process that ends stays lost
-// without a quorum, so a kill is the last fault.
-func TestRandomDomainFaultsWithoutQuorum(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			config := drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), nil)
-			config.MemoryLimitBytes, config.QueueBytes, config.HasFurtherTracks, config.ViewersFollowQuorum = 0, 0, false, true
-			s := startThreeMemberCluster(t, config)
-			restoreQuorum := raiseCounters(&s.control.outages)
-			s.runFor(s.drawDuration(0, 2*quorumTimeout))
-			for range 3 {
-				f, target := domainFaults[s.random.IntN(len(domainFaults))], s.drawCamera().getMemberNodes()[max(0, s.random.IntN(4)-1)]
-				s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
-				end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
-				s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
-				require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)
-				assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
-				isLast := target.process == nil
-				if end(); isLast {
-					break
-				}
-				s.runFor(s.drawDuration(time.Second, 3*time.Second))
-			}
-			require.NoError(t, s.err)
-			assert.Zero(t, s.summary.Gaps, "peak picture age %v", s.takePeakPictureAge())
-			restoreQuorum()
-			s.runUntil(recoveryTimeout, s.findIncompleteCamera)
-			assert.Zero(t, s.summary.UnsealedEpochs)
-			requireRecovery(t, s)
-		})
-	}
 }
 
 func (s *Simulation) countPendingFrames() (count int) {

@@ -40,6 +40,8 @@ type Config struct {
 	// ViewersFollowQuorum makes viewers act on the no_quorum notice and the standby connection of docs/viewer-protocol.md.
 	// Otherwise a viewer stays on the minority side of a partition.
 	ViewersFollowQuorum bool
+	// WatchesSkipRecords makes a watch that is behind deliver only the latest record of each camera.
+	WatchesSkipRecords bool
 	// MemoryLimitBytes and QueueBytes limit each shard's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.
 	MemoryLimitBytes, QueueBytes int64

@@ -46,15 +46,18 @@ func RunUploadSeed(seed uint64, trace io.Writer) (Summary, error) {
 	if random.IntN(3) == 0 {
 		config.NodeCount, config.SubclusterCount, config.DomainCount, config.SiteRoundTrip = 6, 2, 3, 20*time.Millisecond
 	}
-	s := newSimulation(config)
-	s.writeTrace("%+v", config)
+	return newSimulation(config).runUploadScenario(faults)
+}
+
+func (s *Simulation) runUploadScenario(kinds []fault) (Summary, error) {
+	s.writeTrace("%+v", s.config)
 	for _, c := range s.cameras {
 		c.viewer.setAway(true)
 		c.setPolicy(wire.UploadPolicy{IsOnDemand: true})
 	}
 	s.scheduleEvery(completionCheckInterval, s.completeRequests)
 	s.runFor(uploadWarmup)
-	lastEnd := s.scheduleFaults()
+	lastEnd := s.scheduleFaultsFrom(kinds)
 	for start := time.Duration(0); start < faultPeriod; start += s.drawDuration(0, time.Second) {
 		s.scheduleAfter(start, func() { s.drawCamera().changeUpload() })
 	}

@@ -84,7 +84,7 @@ func (v *viewer) pollConnection() {
 
 // isCalledBy models the notice on a standby connection to n: that node hears most of its subcluster, and misses the viewer's node.
 func (v *viewer) isCalledBy(n *node) bool {
-	if !n.isRunning() || n.getDomain() == v.process.node.getDomain() || n.process.hub.CheckHealth() != nil {
+	if !n.isReady() || n.getDomain() == v.process.node.getDomain() {
 		return false
 	}
 	isHeard := func(other *node) bool {
@@ -97,11 +97,16 @@ func (v *viewer) isCalledBy(n *node) bool {
 
 // isReadyWithQuorum models a 200 from /readyz without the header Fieldcam-No-Quorum.
 func (n *node) isReadyWithQuorum() bool {
-	return n.isRunning() && !n.process.lacksQuorum && n.process.hub.CheckHealth() == nil
+	return n.isReady() && !n.process.lacksQuorum
+}
+
+// isReady models a 200 from /readyz, which a process gives only once it has caught up with the control store.
+func (n *node) isReady() bool {
+	return n.isRunning() && n.process.watchRevision > 0 && n.process.hub.CheckHealth() == nil
 }
 
 func (v *viewer) connectToNode(n *node) {
-	if !n.isRunning() || n.process.hub.CheckHealth() != nil {
+	if !n.isReady() {
 		return
 	}
 	if v.process != nil {

@@ -1,0 +1,88 @@
+package deterministic
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// domainFault affects the nodes of one failure domain, which have at most one member of each camera.
+type domainFault struct {
+	name  string
+	start func(s *Simulation, nodes []*node) (end func())
+}
+
+var domainFaults = []domainFault{
+	{"pause", (*Simulation).pauseNodes},
+	{"isolate", func(s *Simulation, nodes []*node) func() { return s.isolateNodes(nodes...) }},
+	{"false suspicion", func(s *Simulation, nodes []*node) func() { return applyToNodes(nodes, s.loseHeartbeats) }},
+	{"kill", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, false) }},
+	{"power loss", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, true) }},
+	{"full disks", func(_ *Simulation, nodes []*node) func() { return fillDisks(nodes) }},
+	{"drain", func(_ *Simulation, nodes []*node) func() { return drainNodes(nodes) }},
+	{"graceful restart", func(_ *Simulation, nodes []*node) func() {
+		return applyToNodes(nodes, func(n *node) func() { n.stopGracefully(n.startProcess); return func() {} })
+	}},
+}
+
+// Each seed fails one domain at a time, three times.
+func TestRandomDomainFaultsCauseNoGap(t *testing.T) {
+	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+		for range 3 {
+			requireLiveDuringFault(t, s, domainFaults)
+			s.runFor(s.drawDuration(time.Second, 3*time.Second) + handOverTimeout/2)
+			s.runUntil(recoveryTimeout, s.findLostMember)
+			s.runFor(s.drawDuration(0, time.Second))
+		}
+	})
+}
+
+// A process that ends is not replaced without a quorum, so such a fault is the last.
+func TestRandomDomainFaultsWithoutQuorumCauseNoGap(t *testing.T) {
+	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+		restoreQuorum := raiseCounters(&s.control.outages)
+		s.runFor(s.drawDuration(0, 2*quorumTimeout))
+		for count := 0; count < 3 && s.findLostMember() == nil; count++ {
+			requireLiveDuringFault(t, s, domainFaults[:6])
+			s.runFor(s.drawDuration(time.Second, 3*time.Second))
+		}
+		restoreQuorum()
+		s.runUntil(recoveryTimeout, s.findLostMember)
+	})
+}
+
+func runDomainSeeds(t *testing.T, runFaults func(*testing.T, *Simulation)) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/8, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			config := drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), nil)
+			config.MemoryLimitBytes, config.QueueBytes, config.HasFurtherTracks, config.ViewersFollowQuorum = 0, 0, false, true
+			s := startThreeMemberCluster(t, config)
+			runFaults(t, s)
+			require.NoError(t, s.err)
+			assert.Zero(t, s.summary.Gaps, "peak picture age %v", s.takePeakPictureAge())
+			assert.Zero(t, s.summary.UnsealedEpochs)
+			requireRecovery(t, s)
+		})
+	}
+}
+
+// requireLiveDuringFault requires timely pictures and acknowledgements at the end of a fault of 2 to 4 s.
+func requireLiveDuringFault(t *testing.T, s *Simulation, kinds []domainFault) {
+	t.Helper()
+	require.NoError(t, s.err)
+	// Half of the faults have the owner.
+	members := s.drawCamera().getMemberNodes()
+	require.Len(t, members, 3)
+	f, target := kinds[s.random.IntN(len(kinds))], members[max(0, s.random.IntN(4)-1)]
+	s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
+	end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
+	s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
+	require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)
+	assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
+	end()
+}
