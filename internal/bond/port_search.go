@@ -202,6 +202,11 @@ func (s *Sender) checkAckTimeout(now media.Instant) {
 			dueAt = min(dueAt, max(p.oldestDeparture.Add(p.delay+2*p.Jitter), s.clock.reportedUntil).Add(s.getAckTimeout()+p.getLateAllowance()))
 		}
 	}
+	if s.ackOverdueAt = media.Never; usableCount > 0 && dueAt != media.Never {
+		if s.ackOverdueAt = dueAt.Add(ackJitterAllowance - ackLossAllowance); now < s.ackOverdueAt {
+			s.lowerDeadline(s.ackOverdueAt)
+		}
+	}
 	if usableCount < 2 {
 		return
 	}

@@ -68,6 +68,8 @@ type Sender struct {
 	// feedback is the header of the newest ack.
 	feedback            codec.AckHeader
 	appliedOutcomeCount uint16
+	// ackOverdueAt is when the next ack is overdue for a watched camera, or media.Never.
+	ackOverdueAt        media.Instant
 	nextKeyframeRequest media.Instant
 	deadline            media.Instant
 }

@@ -35,7 +35,7 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 	s.hasSession, s.sessionStartedAt = true, now
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
 	s.feedback = codec.AckHeader{Demand: s.feedback.Demand, IsWatched: true, LiveCredit: codec.MaxCredit}
-	s.appliedOutcomeCount = 0
+	s.appliedOutcomeCount, s.ackOverdueAt = 0, media.Never
 	s.parity = parityEncoder{}
 	for _, p := range s.pathsByID {
 		if p != nil {

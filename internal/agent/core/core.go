@@ -222,9 +222,6 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if c.session == nil {
 		return Datagram{}, false
 	}
-	if hello, isDue := c.buildStandbyHello(now, buffer); isDue {
-		return hello, true
-	}
 	if c.isStatusDue(now) {
 		c.sendStatus(now)
 	}
@@ -236,6 +233,9 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 		return c.buildReplicaKeepalive(now, buffer)
 	}
 	if !ok {
+		if hello, isDue := c.buildStandbyHello(now, buffer); isDue {
+			return hello, true
+		}
 		if query, isDue := c.buildOwnerQuery(now, buffer); isDue {
 			return query, true
 		}

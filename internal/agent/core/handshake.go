@@ -172,7 +172,7 @@ func (c *Core) startHandshake(now media.Instant) {
 	h := &c.handshake
 	// The Hello that may already wait at the successor saves that node a second one.
 	hello := c.successor.hello
-	if hello.Initiator == nil || hello.Token() != h.token || now.Sub(hello.firstSentAt) > standbyHelloLifetime {
+	if !c.successor.hasCurrentHello(now) || hello.Token() != h.token {
 		var err error
 		if hello, err = c.newHello(now, h.token); err != nil {
 			c.postponeHandshake(now, err)
@@ -278,6 +278,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, i
 		h.scheduleHello(now, hello)
 		return
 	}
+	c.moveToSuccessor(now, hello.Token())
 	c.endSession()
 	c.onlineUntil = now.Add(offlineTimeout)
 	c.RaiseHighestEpoch(welcome.Epoch)

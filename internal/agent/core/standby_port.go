@@ -9,13 +9,15 @@ import (
 )
 
 // Each path of a watched camera keeps a source port that lands on the owner's successor, and the agent keeps that node's token.
-// When the acks stop, a Hello leaves from those ports at once. The session goes on meanwhile, and the paths search as usual,
+// When an ack is overdue, a Hello leaves from those ports at once. The session goes on meanwhile, and the paths search as usual,
 // so a false alarm or an outdated port costs only that datagram. See journal/standby-port.md.
 const (
 	// standbySearchDelay keeps the search out of a session's first round trips, in which the sender assumes a viewer.
 	standbySearchDelay = time.Second
 	// standbyHelloLifetime is how long one Hello serves for further alarms. A node keeps it for 5 s.
 	standbyHelloLifetime = 4 * time.Second
+	// earlyHelloInterval limits the Hellos for overdue acks, which each lost ack causes. The successor counts one for a second.
+	earlyHelloInterval = 700 * time.Millisecond
 )
 
 // standbyPort is one path's port to the successor.
@@ -34,7 +36,8 @@ type successor struct {
 	// hello has a nil Initiator until the first alarm.
 	hello pendingHello
 	// isMissingAcks is the latest result of bond.Sender.MissesAllAcks.
-	isMissingAcks bool
+	isMissingAcks    bool
+	nextEarlyHelloAt media.Instant
 }
 
 func (c *Core) startStandbySearches(startAt media.Instant) {
@@ -57,9 +60,10 @@ func (c *Core) followSuccessor(now media.Instant) {
 	}
 }
 
-// getStandbyPort returns the path's validated port to the successor, if it is still open.
-func (p *path) getStandbyPort() (port bond.PortIndex, isValid bool) {
-	return p.standby.port, p.isUp && p.standby.isValid && p.ports.GetPort(p.standby.port) != nil
+// hasStandbyPort reports whether the path has a validated port to the successor that is still open.
+func (c *Core) hasStandbyPort(id wire.PathID) bool {
+	p := &c.paths[id]
+	return p.isUp && p.standby.isValid && p.ports.GetPort(p.standby.port) != nil
 }
 
 // buildStandbyQuery returns a query that is due. It requires a session.
@@ -69,7 +73,7 @@ func (c *Core) buildStandbyQuery(now media.Instant, buffer []byte) (Datagram, bo
 		if now < p.standby.search.nextQueryAt || !c.sender.IsWatched() || !c.canSearchNodes(index) {
 			continue
 		}
-		port, isValid := p.getStandbyPort()
+		port, isValid := p.standby.port, c.hasStandbyPort(wire.PathID(index))
 		switch p.standby.search.advance(now, max(c.owner.nodeCount, 1)) {
 		case searchFailed:
 			p.standby.isValid = false
@@ -102,37 +106,58 @@ func (c *Core) handleStandbyReply(now media.Instant, path int, port bond.PortInd
 	p.standby = standbyPort{search: nodeSearch{nextQueryAt: now.Add(minSearchInterval)}, port: port, isValid: true}
 }
 
-// buildStandbyHello returns a Hello for the successor, once on each path when the acks stop. It requires a session.
+// buildStandbyHello returns a Hello for the successor: on one path as soon as an ack is overdue, so that it is there when the
+// owner's heartbeats become late, and on each path once all have stalled. It requires a session.
 func (c *Core) buildStandbyHello(now media.Instant, buffer []byte) (Datagram, bool) {
 	s := &c.successor
-	if wasMissingAcks := s.isMissingAcks; c.sender.MissesAllAcks() != wasMissingAcks {
-		s.isMissingAcks = !wasMissingAcks
+	if isMissingAcks := c.sender.MissesAllAcks(); isMissingAcks != s.isMissingAcks {
+		s.isMissingAcks = isMissingAcks
 		for index := range c.paths {
-			c.paths[index].standby.helloDue = s.isMissingAcks
+			c.paths[index].standby.helloDue = isMissingAcks
 		}
 	}
-	for index := 0; s.isMissingAcks && index < len(c.paths); index++ {
-		p := &c.paths[index]
-		port, isValid := p.getStandbyPort()
-		if !p.standby.helloDue || !isValid {
+	if now >= s.nextEarlyHelloAt && c.sender.IsAckOverdue(now) {
+		if id, exists := c.sender.FindEarliestPath(now, c.hasStandbyPort); exists {
+			c.paths[id].standby.helloDue, s.nextEarlyHelloAt = true, now.Add(earlyHelloInterval)
+		}
+	}
+	for index := range c.paths {
+		p, id := &c.paths[index], wire.PathID(index)
+		if !p.standby.helloDue {
 			continue
 		}
-		if p.standby.helloDue = false; s.hello.Initiator == nil || now.Sub(s.hello.firstSentAt) > standbyHelloLifetime {
-			var err error
-			if s.hello, err = c.newHello(now, s.token); err != nil {
+		if p.standby.helloDue = false; !c.hasStandbyPort(id) {
+			continue
+		}
+		if !s.hasCurrentHello(now) {
+			hello, err := c.newHello(now, s.token)
+			if err != nil {
 				return Datagram{}, false
 			}
+			s.hello = hello
 		}
-		return c.routeFromPort(now, index, port, s.hello.AppendHello(buffer[:0], wire.PathID(index))), true
+		return c.routeFromPort(now, index, p.standby.port, s.hello.AppendHello(buffer[:0], id)), true
 	}
 	return Datagram{}, false
 }
 
+func (s *successor) hasCurrentHello(now media.Instant) bool {
+	return s.hello.Initiator != nil && now.Sub(s.hello.firstSentAt) <= standbyHelloLifetime
+}
+
+// moveToSuccessor follows a Welcome. It may have come on one path only, so the others that worked before do not wait for theirs.
+func (c *Core) moveToSuccessor(now media.Instant, token wire.Token) {
+	for index := range c.paths {
+		if c.sender.WorkedUntilLastAck(wire.PathID(index)) {
+			c.moveToStandbyPort(now, index, token)
+		}
+	}
+}
+
 // moveToStandbyPort follows a handshake packet with token. If that is the successor's, the path goes on from the port that needs no relay.
 func (c *Core) moveToStandbyPort(now media.Instant, path int, token wire.Token) (hasMoved bool) {
-	port, isValid := c.paths[path].getStandbyPort()
-	if hasMoved = isValid && token == c.successor.token; hasMoved {
-		c.sender.MovePort(now, wire.PathID(path), port)
+	if hasMoved = c.hasStandbyPort(wire.PathID(path)) && token == c.successor.token; hasMoved {
+		c.sender.MovePort(now, wire.PathID(path), c.paths[path].standby.port)
 		c.paths[path].restartRebindTimer(now)
 	}
 	return hasMoved
