@@ -4,7 +4,6 @@ package gateway_test
 import (
 	"archive/zip"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
@@ -49,8 +48,10 @@ type fixture struct {
 	getClip func() (string, error)
 }
 
-func newFixture(t testing.TB) *fixture {
-	cluster, directory := clustertest.Start(t, localcluster.Options{}), t.TempDir()
+func newFixture(t testing.TB) *fixture { return newFixtureWithOptions(t, localcluster.Options{}) }
+
+func newFixtureWithOptions(t testing.TB, options localcluster.Options) *fixture {
+	cluster, directory := clustertest.Start(t, options), t.TempDir()
 	return &fixture{cluster, t, cluster.Client(), client.NewTimeRange(time.Now(), time.Now().Add(time.Hour)), sync.OnceValues(func() (string, error) {
 		path := filepath.Join(directory, "clip.mp4")
 		_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
@@ -229,8 +230,7 @@ func (f *fixture) verifyExport(camera client.CameraKey) (pictureCount int) {
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	key, err := f.admin.GetExportKey(t.Context())
 	require.NoError(t, err)
-	var publicKey ed25519.PublicKey
-	publicKey, err = export.ParseKey(key.PublicKey)
+	publicKey, err := export.ParseKey(key.PublicKey)
 	require.NoError(t, err)
 	_, err = export.Verify(path, publicKey)
 	require.NoError(t, err)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	srt "github.com/datarhei/gosrt"
 
 	"example.com/fieldcam/internal/agent/source/rtmp"
+	"example.com/fieldcam/internal/media"
 )
 
 // Input is one connection that a server outside this package has accepted and authenticated. Run reads it once.
@@ -48,6 +50,26 @@ func (inputs *SRTInputs) NewInput(connection srt.Conn) *Input {
 		hook := newSRTCloseHook()
 		inputs.hooks.Store(connection.SocketId(), hook)
 		defer inputs.hooks.Delete(connection.SocketId())
-		return hook.watchConnection(ctx, connection, s.config.Now).readStream(ctx, s)
+		c := hook.watchConnection(ctx, connection, s.config.Now)
+		c.now = subtractRoundTrip(s.config.Now, func() time.Duration {
+			return time.Duration(c.getStatistics().Instantaneous.MsRTT * float64(time.Millisecond))
+		})
+		return c.readStream(ctx, s)
 	}}
+}
+
+// roundTripSettlingTime is when SRT's estimate of the round trip no longer depends on its initial value.
+const roundTripSettlingTime = time.Second
+
+// subtractRoundTrip returns a clock that dates a packet no later than it was sent. SRT delivers it the latency after the time
+// at which it would have arrived on the path of the handshake, which is shorter than the round trip.
+func subtractRoundTrip(now func() media.Instant, getRoundTrip func() time.Duration) func() media.Instant {
+	settledAt, roundTrip := now().Add(roundTripSettlingTime), time.Duration(0)
+	return func() media.Instant {
+		current := now()
+		if current >= settledAt {
+			settledAt, roundTrip = media.Never, getRoundTrip()
+		}
+		return current.Add(-roundTrip)
+	}
 }
