@@ -99,6 +99,9 @@ func (w *worker) finishClaim(err error) {
 		w.loseCapture(push.ErrReplaced)
 	case w.current != nil && (apierror.HasCode(err, apierror.Forbidden) || apierror.HasCode(err, apierror.Unauthenticated)):
 		w.logger.Info("the cluster has withdrawn the camera's secret, or this gateway", "error", err)
+		if latest := w.gateway.assignment.Load(); latest.byID[w.id].secretDigest == w.current.secretDigest {
+			w.gateway.outdated.Store(latest)
+		}
 		w.loseCapture(push.ErrRefused)
 	case c.delay > workerTick: // An earlier failure may only mean that the assignment is a report old.
 		w.failureLog.Do(func() { w.logger.Warn("cannot claim the camera; its frames stay in the spool", "error", err) })

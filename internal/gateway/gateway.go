@@ -42,6 +42,8 @@ type gateway struct {
 	metrics      *metrics
 
 	assignment atomic.Pointer[assignment]
+	// outdated is the latest assignment that a refused claim has shown to be out of date.
+	outdated atomic.Pointer[assignment]
 	reporter   reporter
 	isStopping atomic.Bool
 

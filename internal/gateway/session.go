@@ -28,9 +28,10 @@ func (g *gateway) acceptPush(ctx context.Context, secret wire.PushSecret) (push.
 }
 
 func (g *gateway) acceptDigest(ctx context.Context, digest wire.PublicKey) (*session, error) {
-	camera, isKnown := g.assignment.Load().bySecret[digest]
-	if !isKnown {
-		if err := g.reporter.refreshAssignment(ctx); err != nil {
+	latest := g.assignment.Load()
+	camera, isKnown := latest.bySecret[digest]
+	if !isKnown || latest == g.outdated.Load() {
+		if err := g.reporter.refreshAssignment(ctx); err != nil && !isKnown {
 			return nil, fmt.Errorf("ask the cluster for an unknown secret: %w", err)
 		}
 		if camera, isKnown = g.assignment.Load().bySecret[digest]; !isKnown {

@@ -4,18 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"net"
+	"syscall"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/gateway/push"
 	"example.com/fieldcam/internal/wire"
 )
 
-// maxPendingSRTCallers limits the callers with an unknown stream ID that wait for the cluster's answer.
-const maxPendingSRTCallers = 1024
+const (
+	// maxPendingSRTCallers limits the callers with an unknown stream ID that wait for the cluster's answer.
+	maxPendingSRTCallers = 1024
+	// srtListenerCount divides the callers, because a listener of gosrt reads on one goroutine and sends under one lock.
+	// See journal/gateway.md.
+	srtListenerCount = 16
+)
 
 var errSRTBacklog = errors.New("too many callers with an unknown stream ID are waiting")
 
@@ -29,29 +36,45 @@ func (g *gateway) startSRT(servers *serverGroup) error {
 	if g.settings.SRTListen == "" {
 		return nil
 	}
-	server := srtServer{g, source.NewSRTInputs(), make(chan struct{}, maxPendingSRTCallers)}
-	config := srt.DefaultConfig()
-	config.Logger, config.ListenerControl = server.inputs, source.ForbidSharedPort
-	listener, err := srt.Listen("srt", g.settings.SRTListen, config)
+	// The listeners share the port, which they must not do with those of another gateway.
+	exclusive, err := net.ListenPacket("udp", g.settings.SRTListen)
 	if err != nil {
 		return fmt.Errorf("srt_listen: %w", err)
 	}
-	context.AfterFunc(servers.ctx, listener.Close)
-	servers.Go(func() error {
-		var callers sync.WaitGroup
-		defer callers.Wait()
-		for {
-			request, err := listener.Accept2()
-			if err != nil && servers.ctx.Err() != nil {
-				return nil
-			} else if err != nil {
-				servers.cancel()
-				return fmt.Errorf("accept on srt_listen: %w", err)
-			}
-			callers.Go(func() { server.serveCaller(servers.ctx, request) })
+	exclusive.Close()
+	pending := make(chan struct{}, maxPendingSRTCallers)
+	for range srtListenerCount {
+		server, config := srtServer{g, source.NewSRTInputs(), pending}, srt.DefaultConfig()
+		config.Logger, config.ListenerControl = server.inputs, sharePortWithinUser
+		listener, err := srt.Listen("srt", g.settings.SRTListen, config)
+		if err != nil {
+			return fmt.Errorf("srt_listen: %w", err)
 		}
-	})
+		context.AfterFunc(servers.ctx, listener.Close)
+		servers.Go(func() error { return server.acceptCallers(servers, listener) })
+	}
 	return nil
+}
+
+// sharePortWithinUser has the kernel give each caller's packets to one of the port's listeners.
+func sharePortWithinUser(network, address string, socket syscall.RawConn) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(controlError, err, source.ForbidSharedPort(network, address, socket))
+}
+
+func (s srtServer) acceptCallers(servers *serverGroup, listener srt.Listener) error {
+	for {
+		request, err := listener.Accept2()
+		if err != nil && servers.ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("accept on srt_listen: %w", err)
+		}
+		servers.Go(func() error {
+			s.serveCaller(servers.ctx, request)
+			return nil
+		})
+	}
 }
 
 func (s srtServer) serveCaller(ctx context.Context, request srt.ConnRequest) {
