@@ -20,16 +20,21 @@ async function startAgent(t, name, ...flags) {
   return cameraId;
 }
 
-/** Exports a period once it is saved, verifies the archive, and returns its directory and its manifest. */
-async function exportPeriod(cameraId, start, end) {
-  const period = `start=${new Date(start).toISOString()}&end=${new Date(end).toISOString()}`;
-  await waitUntil("the period is saved", async () => {
-    const { ranges } = await cluster.requestJSON("GET", `/cameras/${cameraId}/timeline?${period}`);
+const formatPeriod = (start, end) => `start=${new Date(start).toISOString()}&end=${new Date(end).toISOString()}`;
+
+function waitUntilSaved(cameraId, start, end) {
+  return waitUntil("the period is saved", async () => {
+    const { ranges } = await cluster.requestJSON("GET", `/cameras/${cameraId}/timeline?${formatPeriod(start, end)}`);
     return ranges.at(-1).state === "saved" && ranges.every(({ state }) => state !== "not_uploaded" && state !== "unavailable");
   });
+}
+
+/** Exports a period once it is saved, verifies the archive, and returns its directory and its manifest. */
+async function exportPeriod(cameraId, start, end) {
+  await waitUntilSaved(cameraId, start, end);
   const archive = join(cluster.directory, `export-${cameraId}.zip`);
   const headers = { Authorization: `Bearer ${cluster.token}` };
-  await writeFile(archive, (await fetch(`${cluster.addresses[0]}/api/v1/export?camera=${cameraId}&${period}`, { headers })).body);
+  await writeFile(archive, (await fetch(`${cluster.addresses[0]}/api/v1/export?camera=${cameraId}&${formatPeriod(start, end)}`, { headers })).body);
   const { fingerprint } = await cluster.requestJSON("GET", "/export-key");
   await runCommand(cluster.binary, ["verify", archive, "--fingerprint", fingerprint]);
   const directory = await extractArchive(archive);
@@ -84,28 +89,30 @@ test("every kind of source is live in Firefox through a node's death, and its ex
 });
 
 test("Firefox replays H.265 and steps through its pictures in order", async (t) => {
-  const cameraId = await startAgent(t, "Stepped", "--source", await encodeH265Clip(join(cluster.directory, "stepped.mp4")), "--loop");
+  // At this rate, the four RASL pictures of a CRA picture span more than the console's margin for reordering.
+  const [intervalMs, gopLength] = [200, 5];
+  const clip = await encodeH265Clip(join(cluster.directory, "stepped.mp4"), `:keyint=${gopLength}:min-keyint=${gopLength}:bframes=4 -r ${1000 / intervalMs}`);
+  const cameraId = await startAgent(t, "Stepped", "--source", clip, "--loop");
   const page = await openTestPage(t, firefox);
   await signInWithLink(page, cluster, `/?cameras=${cameraId}`);
   const tile = new Tile(page, cameraId);
   await tile.startRecording();
-  const firstTime = await tile.waitForPictureTime(Boolean);
-  await tile.waitForPictureTime((time) => time > firstTime + 3000);
-  await signInWithLink(page, cluster, `/?cameras=${cameraId}&time=${new Date(Math.ceil(firstTime + 2010)).toISOString()}&paused`);
-  await waitUntil("the paused picture is drawn", () => tile.locator.evaluate((element) => element.classList.contains("has-picture")));
+  const startTime = await tile.waitForPictureTime(Boolean) + 10 * intervalMs;
+  await waitUntilSaved(cameraId, startTime, startTime + 10 * intervalMs);
+  await signInWithLink(page, cluster, `/?cameras=${cameraId}&time=${new Date(Math.ceil(startTime + 10)).toISOString()}&paused`);
+  await tile.locator.and(page.locator(".has-picture")).waitFor();
   await tile.startRecording();
-  // A GOP has 15 pictures, so both directions pass a CRA picture and its RASL pictures.
   const thumbnails = new Map();
   let index = 0;
-  for (const direction of [...Array(17).fill(-1), ...Array(16).fill(1)]) {
+  for (const direction of [...Array(gopLength + 2).fill(-1), ...Array(gopLength + 1).fill(1)]) {
     await page.keyboard.press(direction < 0 ? "," : ".");
     index += direction;
-    await tile.waitForPictureTime((time) => Math.round((time - firstTime - 2000) * FRAME_RATE / 1000) === index);
+    await tile.waitForPictureTime((time) => Math.round((time - startTime) / intervalMs) === index);
     const thumbnail = (await tile.readThumbnail()).join();
     assert.equal(thumbnails.get(index) ?? thumbnail, thumbnail, `picture ${index}`);
     thumbnails.set(index, thumbnail);
   }
-  assert.equal(new Set(thumbnails.values()).size, 17);
+  assert.equal(new Set(thumbnails.values()).size, gopLength + 2);
 });
 
 test("a browser with no decoder shows the H.264 low rate, labeled, or else says what to do", async (t) => {

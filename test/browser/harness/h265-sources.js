@@ -16,10 +16,10 @@ const RTMP_PUBLISHERS = {
   gstreamer: process.env.TEST_GST_LAUNCH_1_28,
 };
 
-/** Encodes a clip of 4 s with libx265. */
+/** Encodes a clip of 4 s with libx265. flags directly follow its parameters. */
 export async function encodeH265Clip(path, flags = "") {
   const input = "-v error -f lavfi -i testsrc2=s=256x144:r=15:d=4 -c:v libx265 -preset ultrafast";
-  await runCommand("ffmpeg", [...`${input} -x265-params ${X265_PARAMETERS} ${flags}`.trim().split(" "), path]);
+  await runCommand("ffmpeg", [...`${input} -x265-params ${X265_PARAMETERS}${flags}`.split(" "), path]);
   return path;
 }
 
@@ -44,9 +44,9 @@ async function listTransports(directory, tool, relayUrl) {
   execFileSync("mkfifo", [pipe, rawPipe]);
   const multiplexer = "mpegtsmux alignment=7";
   return {
-    "RTSP": { source: rtsp, ffmpeg: `-rtsp_transport tcp -f rtsp ${rtsp}`, gstreamer: `rtspclientsink protocols=tcp latency=0 location=${rtsp}` },
-    "SRT": { source: `srt://${srt}?mode=listener`, ffmpeg: `-f mpegts srt://${srt}`, gstreamer: `${multiplexer} ! srtsink sync=false uri=srt://${srt}` },
-    "UDP": {
+    RTSP: { source: rtsp, ffmpeg: `-rtsp_transport tcp -f rtsp ${rtsp}`, gstreamer: `rtspclientsink protocols=tcp latency=0 location=${rtsp}` },
+    SRT: { source: `srt://${srt}?mode=listener`, ffmpeg: `-f mpegts srt://${srt}`, gstreamer: `${multiplexer} ! srtsink sync=false uri=srt://${srt}` },
+    UDP: {
       source: `udp://${udp}`,
       ffmpeg: `-f mpegts udp://${udp}?pkt_size=1316`,
       gstreamer: `${multiplexer} ! udpsink sync=false host=127.0.0.1 port=${udp.split(":")[1]}`,
@@ -87,7 +87,7 @@ export async function listH265Sources(t, directory, relayUrl) {
   const [clip, main10Clip, gstreamerClip] = ["main.mp4", "main-10.mp4", "gstreamer.mp4"].map((name) => join(directory, name));
   await Promise.all([
     encodeH265Clip(clip),
-    encodeH265Clip(main10Clip, "-pix_fmt yuv420p10le -tag:v hvc1"),
+    encodeH265Clip(main10Clip, " -pix_fmt yuv420p10le -tag:v hvc1"),
     runCommand("gst-launch-1.0", `-q ${buildEncoderPipeline("num-buffers=60")} ! h265parse ! mp4mux ! filesink location=${gstreamerClip}`.split(" ")),
   ]);
   const sources = [
