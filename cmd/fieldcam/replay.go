@@ -84,12 +84,13 @@ func (w *annexBWriter) writeItem(item client.ReplayItem) error {
 		return nil
 	}
 	payload, codec := frame.Payload, frame.VideoCodec()
-	if w.codec == nil {
+	switch {
+	case w.codec == nil:
 		w.codec = &codec
-	} else if codec != *w.codec {
+	case codec != *w.codec:
 		return fmt.Errorf("the video changes from %s to %s, and one stream cannot hold both; replay the rest with --start %q, or export the period",
 			w.codec.DisplayName(), codec.DisplayName(), frame.CaptureTime.String())
-	} else if w.filter.StartsDecoding(frame) {
+	case w.filter.StartsDecoding(frame):
 		payload = video.BuildRestartPayload(frame)
 	}
 	stream, err := nal.AppendAnnexB(nil, payload)

@@ -16,10 +16,10 @@ func TestReplayHasGapsInPlaceOfVideoThatTheClientCannotDecode(t *testing.T) {
 	items := func(yield func(recording.Item, error) bool) {
 		for seconds := 1; seconds < 200; seconds++ {
 			item := recording.Item{Frame: media.Frame{CaptureTime: getTime(seconds), Flags: media.FlagH265}}
-			switch {
-			case seconds == 100 || seconds == 101:
+			switch seconds {
+			case 100, 101:
 				item.Frame.Flags = 0
-			case seconds == 150:
+			case 150:
 				item = recording.Item{Gap: &recording.Interval{TimeRange: media.TimeRange{Start: getTime(150), End: getTime(151)}, State: recording.StateLost}}
 			}
 			if !yield(item, nil) {

@@ -23,7 +23,7 @@ import (
 // footageVariable names an environment variable with the path of the video that BenchmarkCodecs encodes.
 const footageVariable = "FIELDCAM_TEST_FOOTAGE"
 
-var qualityPattern = regexp.MustCompile(`(?s)PSNR y:([\d.]+).*SSIM Y:([\d.]+)`)
+var qualityPattern = regexp.MustCompile(`(?s)SSIM Y:([\d.]+).*PSNR y:([\d.]+)`)
 
 // encodedClip is footage as a live encoder sends it, with its measured quality.
 type encodedClip struct {
@@ -48,8 +48,8 @@ func encodeFootage(b *testing.B, rawPath string, codec media.VideoCodec, kbps in
 	require.NoError(b, err)
 	quality := qualityPattern.FindSubmatch(output)
 	require.NotNil(b, quality, "%s", output)
-	clip.psnr, _ = strconv.ParseFloat(string(quality[1]), 64)
-	clip.ssim, _ = strconv.ParseFloat(string(quality[2]), 64)
+	clip.psnr, _ = strconv.ParseFloat(string(quality[2]), 64)
+	clip.ssim, _ = strconv.ParseFloat(string(quality[1]), 64)
 	byteStream, err := exec.Command("ffmpeg", "-v", "error", "-i", clip.path, "-map", "0:v", "-c", "copy", "-f", "data", "-").Output()
 	require.NoError(b, err)
 	clip.kbps, clip.cpuLoad = float64(8*len(byteStream))/10/1000, encode.ProcessState.UserTime().Seconds()/10

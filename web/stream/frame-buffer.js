@@ -38,14 +38,15 @@ function listDecodableRuns(frames) {
 
 /**
  * Returns the index of the last keyframe from which the frame at index decodes intact, or else of the first frame of
- * its run. With intra refresh, that is not the nearest keyframe.
+ * its run. With intra refresh, and for the leading pictures of an open GOP, that is not the nearest keyframe.
  * @param {Frame[]} frames
  * @param {number} index
  */
 export function findEntryIndex(frames, index) {
   for (let entryIndex = index, referenceCount = 0; entryIndex > 0; entryIndex--) {
-    const { isKeyframe, startsRun, coding: { isReference, recoveryCount = 0 } } = frames[entryIndex];
-    if (startsRun || (isKeyframe && recoveryCount <= referenceCount)) return entryIndex;
+    const { isKeyframe, startsRun, picture, coding: { isIdr, isReference, recoveryCount = 0 } } = frames[entryIndex];
+    const isLeading = !isIdr && frames[index].picture.time < picture.time;
+    if (startsRun || (isKeyframe && !isLeading && recoveryCount <= referenceCount)) return entryIndex;
     if (isReference) referenceCount++;
   }
   return 0;

@@ -41,6 +41,7 @@ const FLAG_H265 = 64;
  * @property {boolean} isContinuous Of a replayed frame: the jump in sequence before it omits nothing that decoding needs.
  * @property {boolean} [startsRun] Pictures are missing before this keyframe.
  * @property {import("../player/nal.js").Coding} coding Empty unless isVideo is set.
+ * @property {number} decodeTime Unix milliseconds. With B-frames, it is before picture.time.
  * @property {Picture} picture
  * @property {Uint8Array<ArrayBuffer>} payload
  */
@@ -97,6 +98,7 @@ export function parseFrame(body, offset) {
     isDamaged: (flags & FLAG_DAMAGED) !== 0,
     isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
     isContinuous: (flags & FLAG_CONTINUOUS) !== 0,
+    decodeTime: Number(header.getBigInt64(22)) / 1000,
     picture: {
       time: (Number(header.getBigInt64(22)) + header.getInt32(34)) / 1000,
       isTimeEstimated: (flags & FLAG_ESTIMATED_TIME) !== 0,

@@ -47,6 +47,9 @@ export async function readReplay(target, range) {
   // With intra refresh, the pictures after a keyframe are complete only together with the previous GOP.
   if (keyframe?.coding.recoveryCount && keyframe.picture.time <= range.start + MAX_PRESENTATION_OFFSET_MS) {
     await readResponse(target, { start: keyframe.picture.time - MAX_PRESENTATION_OFFSET_MS, end: keyframe.picture.time });
+  } else if (keyframe && keyframe.decodeTime <= range.start && keyframe.picture.time > range.start + MAX_PRESENTATION_OFFSET_MS) {
+    // The pictures that are shown between those two times are of the previous GOP, or refer to it.
+    await readResponse(target, { start: keyframe.decodeTime - 1, end: keyframe.decodeTime });
   }
   const withheld = gaps.filter(({ track, reason }) => track === "video" && reason === "unsupported_codec");
   if (withheld.length > 0) await readResponse(target, { start: withheld[0].start, end: Math.max(...withheld.map(({ end }) => end)) }, true);

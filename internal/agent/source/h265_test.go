@@ -231,3 +231,52 @@ func FuzzH265VideoTags(f *testing.F) {
 		})
 	})
 }
+
+func TestH265WithIntraRefreshIsRecordedAndReported(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", "-vf loop=12:10,setpts=N/2/TB -r 2 "+h264forms.BuildH265Options("intra-refresh=1:ref=1"))
+	var frames []*timedFrame
+	s := newTestStream(&frames)
+	errorsByFrameCount := map[int]error{}
+	s.config.OnError = func(err error) { errorsByFrameCount[len(frames)] = err }
+	require.NoError(t, readMPEGTS(t.Context(), bytes.NewReader(slices.Concat(clip, clip[:len(clip)/2])), s))
+	require.Equal(t, map[int]error{0: nil, 121: errFewKeyframes, 130: nil}, errorsByFrameCount)
+	require.False(t, slices.ContainsFunc(frames[1:130], func(frame *timedFrame) bool { return frame.Keyframe || frame.Damaged }))
+}
+
+// checkHiddenLossInH265KeyframeIsMarked removes 16 datagrams from within the second keyframe.
+func checkHiddenLossInH265KeyframeIsMarked(t *testing.T, parameters string) {
+	_, clip := encodeClip(t, "clip.ts", "-vf trim=end_frame=1,scale=320:240,noise=alls=60,loop=19:1,setpts=N/25/TB "+
+		h264forms.BuildH265Options("keyint=10:min-keyint=10:qp=22:"+parameters))
+	start := (bytes.LastIndex(clip, []byte("\x00\x00\x01\x40\x01"))/tsPacketSize + 7) * tsPacketSize
+	require.Greater(t, len(demuxFrames(t, clip)[10].Payload), 20*7*tsPacketSize)
+	received := demuxUnnumbered(t, slices.Concat(clip[:start], clip[start+16*7*tsPacketSize:]))
+	require.Len(t, received, 20)
+	for index, frame := range received {
+		require.Equal(t, index >= 10, frame.Damaged, "picture %d", index)
+	}
+}
+
+func TestHiddenLossWithinAnH265PictureWithEntryPointsIsMarked(t *testing.T) {
+	checkHiddenLossInH265KeyframeIsMarked(t, "wpp=1")
+}
+
+func TestH265PicturesThatTheContinuityCounterHidesAreMarked(t *testing.T) {
+	t.Parallel()
+	for _, parameters := range []string{"bframes=0:open-gop=0", "bframes=0", "bframes=3"} {
+		_, clip := encodeClip(t, "clip.ts", "-vf noise=alls=20:allf=t,loop=9:10,setpts=N/25/TB "+h264forms.BuildH265Options("qp=32:"+parameters))
+		original, packets := demuxFrames(t, clip), listVideoPackets(clip)
+		require.Less(t, len(original[0].Payload), 15*tsPacketSize)
+		for start := len(packets) * 2 / 5; start < len(packets)*3/5; start++ {
+			received := demuxUnnumbered(t, slices.Concat(clip[:packets[start]*tsPacketSize], clip[packets[start+16]*tsPacketSize:]))
+			intact := slices.DeleteFunc(received, func(frame *timedFrame) bool { return frame.Damaged })
+			require.GreaterOrEqual(t, len(intact), 60)
+			for index, frame := range intact {
+				isContinuous := index == 0 || frame.decodeTime == intact[index-1].decodeTime+testInterval
+				entry := video.ParseEntryPoint(&media.Frame{Flags: media.FlagH265, Payload: frame.Payload})
+				expected := original[(frame.decodeTime-original[0].decodeTime)/testInterval]
+				require.True(t, (isContinuous || frame.Keyframe && entry.IsBrokenLink == entry.IsOpen) && hasSameSlices(frame.Codec, expected.Payload, frame.Payload),
+					"%s, from packet %d: the picture at %v is not marked", parameters, start, frame.decodeTime)
+			}
+		}
+	}
+}

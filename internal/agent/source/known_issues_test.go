@@ -36,6 +36,10 @@ func TestKnownIssueHiddenLossInAnInterlacedOrNon420PictureIsMarked(t *testing.T)
 	}
 }
 
+func TestKnownIssueHiddenLossWithinAnH265PictureWithoutEntryPointsIsMarked(t *testing.T) {
+	checkHiddenLossInH265KeyframeIsMarked(t, "wpp=0")
+}
+
 func TestKnownIssueStopEmitsTheVideoInTheSRTLatencyBuffer(t *testing.T) {
 	_, clip := encodeClip(t, "clip.ts", "-c:v libx264 -bf 0")
 	config, address := srt.DefaultConfig(), agenttest.AllocateAddress()

@@ -17,13 +17,18 @@ import (
 // videoClockRate is the frequency of MPEG-TS and RTP video timestamps.
 const videoClockRate = 90_000
 
+// maxKeyframeAge is the age up to which nodes cache a keyframe for new viewers.
+const maxKeyframeAge = time.Minute
+
 // keyframeWarningCount is 10 s of video at 30 frames a second.
 const keyframeWarningCount = 300
 
 var (
 	errVideoTimeout = fmt.Errorf("no video for %v", readTimeout)
 	errNoKeyframe   = errors.New("the video has had no keyframe with its parameter sets; set the encoder's keyframe interval to 2 s")
-	errClosed       = errors.New("the encoder closed the connection")
+	errFewKeyframes = fmt.Errorf("the video has had no keyframe for %v, so new viewers get no picture; "+
+		"set the encoder's keyframe interval to 2 s, and turn off intra refresh for H.265", maxKeyframeAge)
+	errClosed = errors.New("the encoder closed the connection")
 )
 
 // timedFrame is a frame with the source's timestamp.
@@ -66,6 +71,10 @@ type input struct {
 	accessUnitCount     int
 	frameCount          int
 	audio               audioOutput
+	// decodeTime is that of the latest picture, and keyframeAge the duration since the latest keyframe.
+	// lacksKeyframe is set while that is reported.
+	decodeTime, keyframeAge time.Duration
+	lacksKeyframe           bool
 	// videoLateness is the arrival time minus the timestamp of the latest picture.
 	videoLateness time.Duration
 	watchdog      *watchdog
@@ -165,6 +174,8 @@ func (s *stream) writePicture(picture video.Picture, times pictureTimes) {
 			s.config.Logger.Info("receiving video")
 		}
 	}
+	s.checkKeyframeAge(picture, times.decodeTime-s.decodeTime)
+	s.decodeTime = times.decodeTime
 	frame := Frame{
 		Track:              media.TrackVideo,
 		Codec:              picture.Codec,

@@ -47,13 +47,6 @@ func newCABACReader(input *nal.BitReader, quantizer int, initializers map[int][]
 	return r
 }
 
-func countFlag(flag bool) int {
-	if flag {
-		return 1
-	}
-	return 0
-}
-
 func (r *cabacReader) restart() {
 	r.bits.SkipToByte(0)
 	r.codeRange, r.offset, r.hadQuantizerChange = 510, r.bits.ReadBits(9), false
@@ -111,7 +104,7 @@ func (r *cabacReader) readBypassGolomb(order int) (value uint64) {
 		value += 1 << order
 	}
 	for order--; order >= 0; order-- {
-		value += uint64(countFlag(r.readBypass())) << order
+		value += uint64(nal.CountFlag(r.readBypass())) << order
 	}
 	return value
 }
@@ -124,7 +117,7 @@ func (r *cabacReader) readMacroblockType(sliceType uint32, left, top *macroblock
 		return r.readTypeB(left, top)
 	}
 	const first = contextMacroblockType
-	increment := countFlag(left.mbType != typeIntraNxN) + countFlag(top.mbType != typeIntraNxN)
+	increment := nal.CountFlag(left.mbType != typeIntraNxN) + nal.CountFlag(top.mbType != typeIntraNxN)
 	return r.readIntraType([6]int{first + increment, first + 3, first + 4, first + 5, first + 6, first + 7})
 }
 
@@ -136,15 +129,15 @@ func (r *cabacReader) readIntraType(contexts [6]int) uint32 {
 	if r.readTermination() {
 		return typePCM
 	}
-	mbType := 1 + 12*countFlag(r.readDecision(contexts[1]))
+	mbType := 1 + 12*nal.CountFlag(r.readDecision(contexts[1]))
 	if r.readDecision(contexts[2]) {
-		mbType += 4 + 4*countFlag(r.readDecision(contexts[3]))
+		mbType += 4 + 4*nal.CountFlag(r.readDecision(contexts[3]))
 	}
-	return uint32(mbType + 2*countFlag(r.readDecision(contexts[4])) + countFlag(r.readDecision(contexts[5])))
+	return uint32(mbType + 2*nal.CountFlag(r.readDecision(contexts[4])) + nal.CountFlag(r.readDecision(contexts[5])))
 }
 
 func (r *cabacReader) readTransformFlag(left, top *macroblock) bool {
-	return r.readDecision(contextTransformFlag + countFlag(left.uses8x8Transform) + countFlag(top.uses8x8Transform))
+	return r.readDecision(contextTransformFlag + nal.CountFlag(left.uses8x8Transform) + nal.CountFlag(top.uses8x8Transform))
 }
 
 func (r *cabacReader) skipPredictionMode() {
@@ -156,7 +149,7 @@ func (r *cabacReader) skipPredictionMode() {
 }
 
 func (r *cabacReader) readChromaMode(left, top *macroblock) bool {
-	isNonzero := r.readDecision(contextChromaMode + countFlag(left.hasChromaMode) + countFlag(top.hasChromaMode))
+	isNonzero := r.readDecision(contextChromaMode + nal.CountFlag(left.hasChromaMode) + nal.CountFlag(top.hasChromaMode))
 	if isNonzero {
 		r.readUnary(contextChromaMode+3, 2)
 	}
@@ -172,7 +165,7 @@ func (r *cabacReader) readCodedBlockPattern(left, top *macroblock, _ bool) (patt
 		}
 	}
 	for level := range uint32(2) {
-		increment := countFlag(left.codedBlockPattern>>4 > level) + 2*countFlag(top.codedBlockPattern>>4 > level)
+		increment := nal.CountFlag(left.codedBlockPattern>>4 > level) + 2*nal.CountFlag(top.codedBlockPattern>>4 > level)
 		if !r.readDecision(contextChromaPattern + 4*int(level) + increment) {
 			break
 		}
@@ -183,14 +176,14 @@ func (r *cabacReader) readCodedBlockPattern(left, top *macroblock, _ bool) (patt
 
 func (r *cabacReader) skipQuantizerDelta(isPresent bool) {
 	const limit = 128
-	r.hadQuantizerChange = isPresent && r.readDecision(contextQuantizerDelta+countFlag(r.hadQuantizerChange))
+	r.hadQuantizerChange = isPresent && r.readDecision(contextQuantizerDelta+nal.CountFlag(r.hadQuantizerChange))
 	if r.hadQuantizerChange && r.readDecision(contextQuantizerDelta+2) {
 		r.bits.CheckSyntax(r.readUnary(contextQuantizerDelta+3, limit) < limit)
 	}
 }
 
 func (r *cabacReader) readBlock(category blockCategory, leftCount, topCount int8) (count int8) {
-	flagContext := contextCodedBlockFlag + 4*int(category) + countFlag(leftCount != 0) + 2*countFlag(topCount != 0)
+	flagContext := contextCodedBlockFlag + 4*int(category) + nal.CountFlag(leftCount != 0) + 2*nal.CountFlag(topCount != 0)
 	if category != blockLuma8x8 && !r.readDecision(flagContext) {
 		return 0
 	}
@@ -215,7 +208,7 @@ func (r *cabacReader) skipLevels(firstContext int, count int8) {
 	const maxPrefix = 13
 	oneCount, largerCount := 0, 0
 	for range count {
-		if !r.readDecision(firstContext + countFlag(largerCount == 0)*min(1+oneCount, 4)) {
+		if !r.readDecision(firstContext + nal.CountFlag(largerCount == 0)*min(1+oneCount, 4)) {
 			oneCount++
 		} else if largerCount++; r.readUnary(firstContext+4+min(largerCount, 5), maxPrefix) == maxPrefix {
 			r.readBypassGolomb(0)

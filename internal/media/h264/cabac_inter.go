@@ -1,5 +1,7 @@
 package h264
 
+import "example.com/fieldcam/internal/media/nal"
+
 // The first context of each syntax element of P and B slices (H.264 table 9-34).
 const (
 	contextSkipP, contextTypeP, contextIntraTypeP, contextQuadrantTypeP = 11, 14, 17, 21
@@ -13,14 +15,14 @@ const maxMotionDifference = 33
 // readDecisions returns the number whose binary digits are count decisions.
 func (r *cabacReader) readDecisions(contextIndex, count int) (value uint32) {
 	for range count {
-		value = value<<1 | uint32(countFlag(r.readDecision(contextIndex)))
+		value = value<<1 | uint32(nal.CountFlag(r.readDecision(contextIndex)))
 	}
 	return value
 }
 
 func (r *cabacReader) readSkipFlag(sliceType uint32, left, top *macroblock) bool {
 	first := [...]int{sliceP: contextSkipP, sliceB: contextSkipB}[sliceType]
-	return r.readDecision(first + countFlag(left.isCoded) + countFlag(top.isCoded))
+	return r.readDecision(first + nal.CountFlag(left.isCoded) + nal.CountFlag(top.isCoded))
 }
 
 // readTypeP follows table 9-37, as do readTypeB and, for table 9-38, readQuadrantType.
@@ -37,7 +39,7 @@ func (r *cabacReader) readTypeP() uint32 {
 
 func (r *cabacReader) readTypeB(left, top *macroblock) uint32 {
 	const first, last = contextTypeB, contextTypeB + 5
-	if !r.readDecision(first + countFlag(left.isCoded && !left.isDirect) + countFlag(top.isCoded && !top.isDirect)) {
+	if !r.readDecision(first + nal.CountFlag(left.isCoded && !left.isDirect) + nal.CountFlag(top.isCoded && !top.isDirect)) {
 		return 0
 	}
 	if !r.readDecision(first + 3) {
@@ -92,7 +94,7 @@ func (r *cabacReader) readQuadrantTypeB() uint32 {
 }
 
 func (r *cabacReader) readReference(left, top motion, _ uint32) (isNonzero bool) {
-	isNonzero = r.readDecision(contextReference + countFlag(left.hasNonzeroReference) + 2*countFlag(top.hasNonzeroReference))
+	isNonzero = r.readDecision(contextReference + nal.CountFlag(left.hasNonzeroReference) + 2*nal.CountFlag(top.hasNonzeroReference))
 	if isNonzero && r.readDecision(contextReference+4) {
 		r.bits.CheckSyntax(r.readUnary(contextReference+5, maxReferenceCount) < maxReferenceCount)
 	}
@@ -103,7 +105,7 @@ func (r *cabacReader) readMotionDifferences(left, top motion) (differences [2]ui
 	const maxPrefix, suffixOrder = 9, 3
 	for component, first := range [...]int{contextHorizontalMotion, contextVerticalMotion} {
 		sum := left.differences[component] + top.differences[component]
-		if !r.readDecision(first + countFlag(sum >= 3) + countFlag(sum >= maxMotionDifference)) {
+		if !r.readDecision(first + nal.CountFlag(sum >= 3) + nal.CountFlag(sum >= maxMotionDifference)) {
 			continue
 		}
 		magnitude := uint64(1)

@@ -101,7 +101,7 @@ func (r *cavlcReader) readCodedBlockPattern(_, _ *macroblock, isInter bool) uint
 	return uint32(intraBlockPatterns[code])
 }
 
-func (r *cavlcReader) skipQuantizerDelta(isPresent bool) { r.SkipGolombs(countFlag(isPresent)) }
+func (r *cavlcReader) skipQuantizerDelta(isPresent bool) { r.SkipGolombs(nal.CountFlag(isPresent)) }
 
 func (r *cavlcReader) readBlock(category blockCategory, leftCount, topCount int8) int8 {
 	predicted := max(leftCount, topCount, 0)
@@ -131,13 +131,13 @@ func (r *cavlcReader) skipLevels(count, trailingOneCount int) {
 	for range trailingOneCount {
 		r.ReadFlag() // sign
 	}
-	suffixLength := countFlag(count > 10 && trailingOneCount < 3)
+	suffixLength := nal.CountFlag(count > 10 && trailingOneCount < 3)
 	for index := trailingOneCount; index < count; index++ {
 		prefix := 0
 		for prefix < maxPrefix && !r.ReadFlag() {
 			prefix++
 		}
-		code := prefix<<suffixLength + 2*countFlag(index == trailingOneCount && trailingOneCount < 3)
+		code := prefix<<suffixLength + 2*nal.CountFlag(index == trailingOneCount && trailingOneCount < 3)
 		switch { // An escape code is above every threshold, whatever its suffix.
 		case prefix >= 15:
 			r.ReadBits(prefix - 3)

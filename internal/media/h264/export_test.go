@@ -1,7 +1,5 @@
 package h264
 
-const MaxInitialFailures = maxInitialFailures
-
 var (
 	EncodePictures = encodePictures
 	SplitPictures  = splitPictures

@@ -114,7 +114,7 @@ func (b primerBuilder) buildPPS() []byte {
 
 func (b primerBuilder) countMacroblocks() uint32 {
 	sps := b.keyframe.sps
-	return (sps.PicWidthInMbsMinus1 + 1) * (sps.PicHeightInMapUnitsMinus1 + 1) << countFlag(!sps.FrameMbsOnlyFlag)
+	return (sps.PicWidthInMbsMinus1 + 1) * (sps.PicHeightInMapUnitsMinus1 + 1) << nal.CountFlag(!sps.FrameMbsOnlyFlag)
 }
 
 // startSlice writes the fields that identify the picture at distance before the keyframe. An I slice is of an IDR picture.
@@ -125,7 +125,7 @@ func (b primerBuilder) startSlice(sliceType, distance uint32) *nal.BitWriter {
 	}
 	w.WriteGolombs(0, sliceType+sliceTypeCount, b.ppsID)
 	w.WriteBits(uint64(frameNumber), bits.Len32(b.keyframe.maxFrameNumber)-1)
-	w.WriteBits(0, countFlag(!sps.FrameMbsOnlyFlag)) // field_pic_flag
+	w.WriteBits(0, nal.CountFlag(!sps.FrameMbsOnlyFlag)) // field_pic_flag
 	if sliceType == sliceI {
 		w.WriteGolombs(0) // idr_pic_id
 	}
@@ -142,12 +142,12 @@ func (b primerBuilder) buildGraySlice(distance uint32) []byte {
 	w.WriteBits(0, 2) // dec_ref_pic_marking
 	w.WriteGolombs(0) // slice_qp_delta
 	for index := range b.countMacroblocks() {
-		w.WriteBits(0, countFlag(sps.MbAdaptiveFrameFieldFlag && index%2 == 0)) // mb_field_decoding_flag
+		w.WriteBits(0, nal.CountFlag(sps.MbAdaptiveFrameFieldFlag && index%2 == 0)) // mb_field_decoding_flag
 		if w.WriteGolombs(typeGray); sps.ChromaFormatIdc == 1 || sps.ChromaFormatIdc == 2 {
 			w.WriteGolombs(0) // intra_chroma_pred_mode
 		}
-		w.WriteGolombs(0)                                           // mb_qp_delta
-		w.WriteBits(0b111, 1+2*countFlag(sps.ChromaFormatIdc == 3)) // an empty DC block for each plane that is coded like luma
+		w.WriteGolombs(0)                                               // mb_qp_delta
+		w.WriteBits(0b111, 1+2*nal.CountFlag(sps.ChromaFormatIdc == 3)) // an empty DC block for each plane that is coded like luma
 	}
 	return w.FinishUnit(referenceMask | byte(codec.NALUTypeIDR))
 }
@@ -156,7 +156,7 @@ func (b primerBuilder) buildGraySlice(distance uint32) []byte {
 func (b primerBuilder) buildCopySlice(distance uint32, releasedDistances []uint32) []byte {
 	w := b.startSlice(sliceP, distance)
 	w.WriteBits(0, 2) // the default reference list
-	if w.WriteBits(uint64(countFlag(len(releasedDistances) > 0)), 1); len(releasedDistances) > 0 {
+	if w.WriteBits(uint64(nal.CountFlag(len(releasedDistances) > 0)), 1); len(releasedDistances) > 0 {
 		for _, released := range releasedDistances {
 			w.WriteGolombs(releaseOperation, released-1)
 		}

@@ -12,6 +12,9 @@ import (
 	"example.com/fieldcam/internal/media/video"
 )
 
+// maxInitialFailures is the number of first pictures that a video.Normalizer refuses if none passes its check.
+const maxInitialFailures = 3
+
 func TestIntraPictureIsDamagedOnlyIfBytesAreMissing(t *testing.T) {
 	for _, options := range []string{
 		"-crf 23", "-crf 50", "-profile:v main -slices 4", "-x264-params slice-max-mbs=7:no-deblock=1", "-pix_fmt yuv420p10le -qp 3",
@@ -54,7 +57,7 @@ func TestStreamWhoseSlicesCannotBeParsedIsStillRecorded(t *testing.T) {
 	normalizer := video.Normalizer{ChecksSliceData: true}
 	for index, units := range h264.EncodePictures(t, "64x64", "") {
 		units[len(units)-1] = slices.Concat(units[len(units)-1], []byte("the vendor's trailer"))
-		require.Equal(t, index >= h264.MaxInitialFailures, normalizer.Normalize(units, true).IsKeyframe)
+		require.Equal(t, index >= maxInitialFailures, normalizer.Normalize(units, true).IsKeyframe)
 	}
 }
 
@@ -63,7 +66,7 @@ func TestLossInTheFirstKeyframesDoesNotEndTheCheck(t *testing.T) {
 	intact := h264.EncodePictures(t, "64x64", "")[0]
 	truncated, last := slices.Clone(intact), len(intact)-1
 	truncated[last] = intact[last][:len(intact[last])/2]
-	for range h264.MaxInitialFailures {
+	for range maxInitialFailures {
 		require.False(t, normalizer.Normalize(truncated, true).IsKeyframe)
 	}
 	require.True(t, normalizer.Normalize(intact, true).IsKeyframe)

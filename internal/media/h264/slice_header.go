@@ -173,7 +173,7 @@ func (h *sliceHeader) readIdentity(r *nal.BitReader) {
 	if h.isBottomField = h.isField && r.ReadFlag(); h.isIDR {
 		h.idrID = r.ReadGolomb()
 	}
-	bottomFieldCount := countFlag(h.pps.hasBottomFieldOrder && !h.isField)
+	bottomFieldCount := nal.CountFlag(h.pps.hasBottomFieldOrder && !h.isField)
 	if h.sps.PicOrderCntType == 0 {
 		h.orderCount, h.maxOrderCount = r.ReadBits(4+int(h.sps.Log2MaxPicOrderCntLsbMinus4)), 16<<h.sps.Log2MaxPicOrderCntLsbMinus4
 		r.SkipGolombs(bottomFieldCount)

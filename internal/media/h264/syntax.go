@@ -49,7 +49,7 @@ func (Syntax) IsFirstSlice(unit []byte) bool { return isFirstSlice(unit) }
 // NewSplitter implements nal.Syntax.
 func (Syntax) NewSplitter() nal.Splitter { return new(splitter) }
 
-// NewTracker returns a nal.Tracker that is also a nal.SliceChecker.
+// NewTracker implements nal.Syntax.
 func (Syntax) NewTracker() nal.Tracker { return new(tracker) }
 
 // IdentifyParameterSet implements nal.Syntax.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
-
 	"example.com/fieldcam/internal/media/nal"
 )
 
@@ -19,8 +17,8 @@ const (
 	// maxReferenceCount is the size of the largest decoded picture buffer.
 	maxReferenceCount                      = 16
 	maxShortTermSetCount, maxLongTermCount = 64, 32
-	// maxSPSSize covers an SPS with every scaling list and reference picture set.
-	maxSPSSize = 8192
+	// maxParameterSetSize covers every scaling list and reference picture set.
+	maxParameterSetSize = 8192
 )
 
 // SPS has the fields of a sequence parameter set up to its reference pictures (H.265 section 7.3.2.2). mediacommon refuses an SPS
@@ -34,19 +32,20 @@ type SPS struct {
 	// Width and Height are those of the displayed area.
 	Width, Height int
 
-	id                     uint32
-	hasSeparatePlanes      bool
-	reorderCount           int
-	orderBitCount          int
-	addressBitCount        int
-	shortTermSets          [][]reference
-	allowsLongTermPictures bool
-	longTermPictures       []reference
+	id                                         uint32
+	hasSeparatePlanes                          bool
+	reorderCount                               int
+	orderBitCount                              int
+	addressBitCount                            int
+	shortTermSets                              [][]reference
+	allowsLongTermPictures                     bool
+	longTermPictures                           []reference
+	hasSampleOffsets, allowsTemporalPrediction bool
 }
 
 // ParseSPS parses unit as far as SPS has its fields.
 func ParseSPS(unit []byte) (*SPS, error) {
-	sps, r := new(SPS), newUnitReader(unit, maxSPSSize)
+	sps, r := new(SPS), newUnitReader(unit, maxParameterSetSize)
 	sps.id = sps.readIdentifier(r)
 	width, height := sps.readPictureFormat(r)
 	sps.orderBitCount = 4 + int(readLimitedGolomb(r, maxLog2Minus4))
@@ -65,7 +64,8 @@ func ParseSPS(unit []byte) (*SPS, error) {
 	if hasScalingLists := r.ReadFlag(); hasScalingLists && r.ReadFlag() {
 		skipScalingLists(r)
 	}
-	r.ReadBits(2) // amp_enabled_flag, sample_adaptive_offset_enabled_flag
+	r.ReadFlag() // amp_enabled_flag
+	sps.hasSampleOffsets = r.ReadFlag()
 	if hasPCM := r.ReadFlag(); hasPCM {
 		r.ReadBits(8)
 		r.SkipGolombs(2)
@@ -79,11 +79,13 @@ func ParseSPS(unit []byte) (*SPS, error) {
 			sps.longTermPictures = append(sps.longTermPictures, readLongTermPicture(r, sps))
 		}
 	}
-	if r.Err != nil {
+	if sps.allowsTemporalPrediction = r.ReadFlag(); r.Err != nil {
 		return nil, fmt.Errorf("parse H.265 SPS of %d bytes: %w", len(unit), r.Err)
 	}
 	return sps, nil
 }
+
+func (s *SPS) hasChroma() bool { return s.ChromaFormat != 0 && !s.hasSeparatePlanes }
 
 // readIdentifier reads an SPS up to sps_seq_parameter_set_id.
 func (s *SPS) readIdentifier(r *nal.BitReader) uint32 {
@@ -148,7 +150,7 @@ func countIndexBits(count int) int { return bits.Len(uint(max(count, 1) - 1)) }
 // parsedParameters holds a stream's parameter sets by identifier. One that cannot be parsed is nil.
 type parsedParameters struct {
 	sps [maxSPSID + 1]*SPS
-	pps [maxPPSID + 1]*codec.PPS
+	pps [maxPPSID + 1]*pictureParameters
 }
 
 func (p *parsedParameters) addUnit(unit []byte) {
@@ -159,9 +161,6 @@ func (p *parsedParameters) addUnit(unit []byte) {
 	case isValid && id.Kind == nal.KindSPS:
 		p.sps[id.Number], _ = ParseSPS(unit)
 	case isValid && id.Kind == nal.KindPPS:
-		pps := new(codec.PPS)
-		if p.pps[id.Number] = pps; pps.Unmarshal(unit) != nil || pps.SPSID > maxSPSID {
-			p.pps[id.Number] = nil
-		}
+		p.pps[id.Number] = parsePPS(unit)
 	}
 }

@@ -91,7 +91,7 @@ func (s *referenceState) applyReferences(header *sliceHeader, order int) nal.Con
 		return nal.ContinuityUnknown
 	case lacksUsedPicture || hasRestarted:
 		// One loss is reported once.
-		s.available, s.recent, s.keyframeOrder = append(kept, missing...), nil, math.MinInt
+		s.available, s.recent, s.keyframeOrder = slices.Concat(kept, missing), nil, math.MinInt
 		return nal.ContinuityBroken
 	case len(missing) > 0 || reorderedCount > header.sps.reorderCount:
 		return nal.ContinuityUnknown

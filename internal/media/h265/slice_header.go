@@ -33,37 +33,42 @@ type sliceHeader struct {
 	isFirst, isFirstSubLayer bool
 	// sps is nil if the header is cut off, or a parameter set is missing. The fields below are then zero.
 	sps     *SPS
+	pps     *pictureParameters
 	address uint32
 	// A dependent slice segment has no field after address.
 	isDependent bool
 	// lowOrder is slice_pic_order_cnt_lsb.
 	lowOrder   int
 	references []reference
+	sliceType  uint32
+	// usesSampleOffsets is set by skipPredictionFields.
+	usesSampleOffsets bool
 }
 
-// parseSliceHeader follows H.265 section 7.3.6.1 to the end of the reference picture set.
 func (p *parsedParameters) parseSliceHeader(unit []byte) sliceHeader {
-	r := newUnitReader(unit, maxHeaderSize)
+	return p.readSliceHeader(newUnitReader(unit, maxHeaderSize), unit)
+}
+
+// readSliceHeader follows H.265 section 7.3.6.1 to the end of the reference picture set.
+func (p *parsedParameters) readSliceHeader(r *nal.BitReader, unit []byte) sliceHeader {
 	unknown := sliceHeader{unitType: getUnitType(unit), isFirst: r.ReadFlag(), isFirstSubLayer: unit[1]&subLayerMask == 1}
 	if isIRAP(unknown.unitType) {
 		r.ReadFlag() // no_output_of_prior_pics_flag
 	}
 	header, pps := unknown, p.pps[readLimitedGolomb(r, maxPPSID)]
-	if pps == nil || p.sps[pps.SPSID] == nil {
+	if pps == nil || p.sps[pps.spsID] == nil {
 		return unknown
 	}
-	if header.sps = p.sps[pps.SPSID]; !header.isFirst {
-		header.isDependent = pps.DependentSliceSegmentsEnabledFlag && r.ReadFlag()
+	if header.sps, header.pps = p.sps[pps.spsID], pps; !header.isFirst {
+		header.isDependent = pps.allowsDependentSegments && r.ReadFlag()
 		header.address = r.ReadBits(header.sps.addressBitCount)
 	}
+	if !header.isDependent {
+		r.ReadBits(pps.extraBitCount)
+		header.sliceType = readLimitedGolomb(r, sliceI)
+		r.ReadBits(nal.CountFlag(pps.hasOutputFlag) + 2*nal.CountFlag(header.sps.hasSeparatePlanes))
+	}
 	if !header.isDependent && !isIDR(header.unitType) {
-		r.ReadBits(int(pps.NumExtraSliceHeaderBits))
-		if r.SkipGolombs(1); pps.OutputFlagPresentFlag { // slice_type
-			r.ReadFlag()
-		}
-		if header.sps.hasSeparatePlanes {
-			r.ReadBits(2)
-		}
 		header.lowOrder = int(r.ReadBits(header.sps.orderBitCount))
 		header.references = readReferences(r, header.sps)
 	}

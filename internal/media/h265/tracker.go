@@ -39,6 +39,12 @@ func (t *tracker) addOtherUnit(unit []byte) {
 	}
 }
 
+func (t *tracker) IsIntraPicture(units [][]byte) bool { return isIRAP(findSliceType(units)) }
+
+func (t *tracker) CheckSlices(units [][]byte) (isChecked, isComplete bool) {
+	return t.parameters.checkSliceSizes(units)
+}
+
 func (t *tracker) CountSinceIDR() int { return t.references.countSinceIDR }
 
 // ClassifyPicture accepts IDR, CRA and BLA pictures. It marks a CRA picture whose RASL pictures cannot be decoded.

@@ -70,6 +70,25 @@ func TestIntactStreamHasNoLossAndEachMissingReferenceIsFound(t *testing.T) {
 	}
 }
 
+func TestEntryPointsShowASliceThatLacksMoreThanItsLastRow(t *testing.T) {
+	for _, parameters := range []string{
+		"bframes=0", "bframes=4:ref=5:weightb=1 -vf fade=out:0:30", "bframes=2:slices=2:no-sao=1:no-deblock=1:cbqpoffs=2",
+		"bframes=2:no-temporal-mvp=1:deblock=1,2:opt-qp-pps=1:opt-ref-list-length-pps=1 -pix_fmt gray", "scaling-list=default:weightp=0 -pix_fmt yuv422p10le",
+	} {
+		pictures, _ := splitPictures(nal.SplitAnnexB(encodeStream(t, "30", "ctu=16:qp=10:"+parameters+" -s 96x192")))
+		var tracked tracker
+		for index, units := range pictures {
+			tracked.AddPicture(units)
+			isChecked, isComplete := tracked.CheckSlices(units)
+			require.True(t, isChecked && isComplete, "%s, picture %d", parameters, index)
+			last := &units[len(units)-1]
+			*last = (*last)[:len(*last)/2]
+			_, isComplete = tracked.CheckSlices(units)
+			require.False(t, isComplete && len(*last) > 100, "%s, picture %d", parameters, index)
+		}
+	}
+}
+
 func TestSplitterFindsPicturesWhoseFirstSliceIsMissing(t *testing.T) {
 	units := nal.SplitAnnexB(encodeStream(t, "10", "bframes=0:ctu=16:slices=3"))
 	pictures, lossCount := splitPictures(slices.DeleteFunc(units, Syntax{}.IsFirstSlice))
@@ -132,6 +151,8 @@ func FuzzTracker(f *testing.F) {
 		for index, units := range pictures {
 			require.True(t, tracked.AddPicture(units) == nal.ContinuityUnknown || index > 0)
 			require.LessOrEqual(t, len(tracked.references.available), 1+4*maxReferenceCount)
+			isChecked, isComplete := tracked.CheckSlices(units)
+			require.True(t, isChecked || isComplete)
 			isKeyframe, added := tracked.ClassifyPicture(units, false)
 			entry := Syntax{}.ParseEntryPoint(append(added, units...))
 			require.True(t, !entry.IsOpen || isKeyframe && entry.IsBrokenLink)

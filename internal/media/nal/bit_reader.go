@@ -77,3 +77,11 @@ func (r *BitReader) CheckSyntax(isValid bool) {
 		r.Err = errSyntax
 	}
 }
+
+// CountFlag returns 1 if isSet, and otherwise 0: the number of fields whose presence isSet decides.
+func CountFlag(isSet bool) int {
+	if isSet {
+		return 1
+	}
+	return 0
+}

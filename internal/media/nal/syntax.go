@@ -131,6 +131,11 @@ type Tracker interface {
 	AddParameterSet(unit []byte)
 	// AddPicture takes the units of the next picture, with any parameter sets.
 	AddPicture(units [][]byte) Continuity
+	// IsIntraPicture reports whether the picture of units is a reference picture that is coded without prediction from others.
+	IsIntraPicture(units [][]byte) bool
+	// CheckSlices takes the units of the next picture, and reports whether bytes are missing within its slices. If it cannot
+	// tell, isChecked is false and isComplete is set.
+	CheckSlices(units [][]byte) (isChecked, isComplete bool)
 	// CountSinceIDR returns the least number of pictures that, if missing together with an IDR picture, would give the
 	// latest picture its counters. It is valid after ContinuityIntact.
 	CountSinceIDR() int
@@ -138,11 +143,4 @@ type Tracker interface {
 	// nothing has been lost since the previous keyframe. It returns the units to add before the first slice, so that the
 	// keyframe has the right EntryPoint.
 	ClassifyPicture(units [][]byte, isIntact bool) (isKeyframe bool, added [][]byte)
-}
-
-// SliceChecker is a Tracker that can find missing bytes within a slice.
-type SliceChecker interface {
-	// CheckSlices reports whether the slices of a picture are whole. It returns true if it cannot tell, and for
-	// an inter picture if skipsInterSlices is set.
-	CheckSlices(units [][]byte, skipsInterSlices bool) (isComplete bool)
 }

@@ -14,6 +14,9 @@ const (
 	maxParameterSetSize = 4096
 	// maxLeadingUnits bounds the units that are kept while no picture arrives.
 	maxLeadingUnits = 64
+	// maxInitialFailures is the number of intra or of other pictures at the start of a stream after which, if none could be parsed, the
+	// cause is taken to be the encoder and not loss, until one can be.
+	maxInitialFailures = 3
 )
 
 // Picture is one normalized access unit.
@@ -32,7 +35,7 @@ type Picture struct {
 type Normalizer struct {
 	// Orientation, unless it is zero, is added to each picture as an SEI message.
 	Orientation nal.Orientation
-	// ChecksSliceData makes Normalize parse every slice of H.264, to find a loss that the container does not show.
+	// ChecksSliceData makes Normalize check every slice, to find a loss that the container does not show.
 	ChecksSliceData bool
 	// SkipsInterSlices limits ChecksSliceData to intra pictures.
 	SkipsInterSlices bool
@@ -50,7 +53,15 @@ type codecState struct {
 	// leading holds units that arrived without a picture, and belong to the next one.
 	leading [][]byte
 	// started is set from the first keyframe on, and isIntact from each keyframe to the next loss.
-	started, isIntact bool
+	started, isIntact        bool
+	intraChecks, interChecks checkHistory
+}
+
+// checkHistory has the results of nal.Tracker.CheckSlices for one kind of picture.
+type checkHistory struct {
+	// initialFailureCount is the number of pictures that were refused before hasPassed was set.
+	initialFailureCount int
+	hasPassed           bool
 }
 
 // Codec returns the codec of the next access unit.
@@ -145,9 +156,24 @@ func (n *Normalizer) listParameterSets() (units [][]byte) {
 
 // checkSlices reports whether the slices among units are whole, as far as that is known.
 func (n *Normalizer) checkSlices(units [][]byte) bool {
-	checker, canCheck := n.tracker.(nal.SliceChecker)
-	return slices.ContainsFunc(units, GetSyntax(n.codec).IsFirstSlice) &&
-		(!n.ChecksSliceData || !canCheck || checker.CheckSlices(units, n.SkipsInterSlices))
+	if !slices.ContainsFunc(units, GetSyntax(n.codec).IsFirstSlice) {
+		return false
+	}
+	if !n.ChecksSliceData {
+		return true
+	}
+	history := &n.interChecks
+	if n.tracker.IsIntraPicture(units) {
+		history = &n.intraChecks
+	} else if n.SkipsInterSlices {
+		return true
+	}
+	isChecked, isComplete := n.tracker.CheckSlices(units)
+	if history.hasPassed = history.hasPassed || isChecked && isComplete; !isComplete && !history.hasPassed {
+		history.initialFailureCount++
+		return history.initialFailureCount > maxInitialFailures
+	}
+	return isComplete
 }
 
 // collectUnits returns the leading units and those of units that a payload keeps.
