@@ -15,7 +15,9 @@ func TestOnlyRepeatedStallsAddUpAndAreForgotten(t *testing.T) {
 		}
 		return meter
 	}
-	assert.Zero(t, addTicks(1000, heartbeatInterval+minStall-time.Millisecond, false))
+	assert.Zero(t, addTicks(1000, heartbeatInterval+minStall-time.Millisecond, false).total)
+	assert.Zero(t, meter.recent)
+	assert.Positive(t, meter.pauses)
 	assert.Less(t, addTicks(1, time.Minute, false).recent, stallingThreshold)
 	assert.InDelta(t, 3, addTicks(10, 300*time.Millisecond, false).total.Seconds(), 0.1)
 	assert.Less(t, addTicks(int(time.Minute/heartbeatInterval), heartbeatInterval, false).recent, stallingThreshold/stallingHysteresis)

@@ -29,7 +29,7 @@ func TestHandOverImprovesTheMembers(t *testing.T) {
 		"stalling owner, unwatched": {"abcd", []mesh.Health{stalling}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingStalls},
 		"degraded owner, unwatched": {"abcd", []mesh.Health{degraded}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
 		"stalling replica":          {"abcd", []mesh.Health{fit, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
-		"both others stall":         {"abcd", []mesh.Health{fit, stalling, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 4, 3}, 0},
+		"both others stall":         {"abcd", []mesh.Health{fit, stalling, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 4, 2}, 0},
 		"stalling owner, idle":      {"abcd", []mesh.Health{stalling}, false, UrgencyIdle, ids{1, 2, 3}, ids{}, 0},
 		"stalling owner, all busy":  {"abcd", []mesh.Health{stalling}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
 		"degraded owner, all busy":  {"abcd", []mesh.Health{degraded}, true, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
