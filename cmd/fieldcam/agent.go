@@ -73,7 +73,7 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 	flags, camera := &pflag.FlagSet{}, &f.camera
 	flags.StringVar(&camera.KeyFile, "key-file", "", "`file` that holds the camera's stream key")
 	flags.StringVar(&camera.Source, "source", "",
-		"rtsp, rtmp, srt or udp `URL`, an MP4 or MPEG-TS file, or - for MPEG-TS on standard input (default $FIELDCAM_SOURCE)")
+		"rtsp, rtmp, srt or udp `URL`, an MP4, MPEG-TS or Annex B file, or - for MPEG-TS or Annex B on standard input (default $FIELDCAM_SOURCE)")
 	flags.StringVar(&camera.LowSource, "low-source", "",
 		"`location` of the camera's second stream, for weak links (default $FIELDCAM_LOW_SOURCE)")
 	flags.TextVar(&camera.SourceDelay, "source-delay", camera.SourceDelay,
