@@ -27,9 +27,6 @@ import (
 // maxQueuedBytes limits the reports that wait for the next update. One that exceeds it is replaced by the next.
 const maxQueuedBytes = 4 << 20
 
-// An update that is minPause late follows a pause, and waits for recoveryTime.
-const minPause, recoveryTime = 10 * time.Millisecond, 30 * time.Millisecond
-
 // Config configures a Service. Every field is required.
 type Config struct {
 	Mesh *mesh.Mesh
@@ -59,6 +56,7 @@ type Service struct {
 	controller *controller.Controller
 	cameras    []controller.Camera
 	feeds      []controller.Feed
+	pauses     pauseFilter
 
 	mutex       sync.Mutex // A leaf lock.
 	queued      []queuedMessage
@@ -106,21 +104,11 @@ func (s *Service) recordBitrates() {
 
 // Run updates the limits until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	for waitForUpdate(ctx) == nil {
+	for sleptAt := media.Now(); wait.Sleep(ctx, controller.Interval) == nil; sleptAt = media.Now() {
 		s.handleMessages()
-		s.updateLimits()
+		s.updateLimits(sleptAt.Add(controller.Interval))
 	}
 	return nil
-}
-
-// waitForUpdate lets the shards recover from a pause of the process, which no limit would have prevented. A node that lacks CPU is
-// still behind after that. See journal/stalling-hosts.md.
-func waitForUpdate(ctx context.Context) error {
-	dueAt := time.Now().Add(controller.Interval)
-	if err := wait.Sleep(ctx, controller.Interval); err != nil || time.Since(dueAt) < minPause {
-		return err
-	}
-	return wait.Sleep(ctx, recoveryTime)
 }
 
 func (s *Service) queueMessage(from mesh.Member, message []byte) {
@@ -150,7 +138,7 @@ func (s *Service) handleMessages() {
 	}
 }
 
-func (s *Service) updateLimits() {
+func (s *Service) updateLimits(dueAt media.Instant) {
 	startedAt := media.Now()
 	cameras, pollInterval := s.config.TakeCameras(s.cameras[:0])
 	s.cameras, s.feeds = cameras, s.config.TakeFeeds(s.feeds[:0])
@@ -159,7 +147,8 @@ func (s *Service) updateLimits() {
 	now := media.Now()
 	nodes := s.config.ListNodes()
 	s.controller.SetTopology(s.buildTopology(nodes))
-	effects := s.controller.Update(now, clusterTime, now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
+	shardWait := s.pauses.filterSigns(now.Sub(dueAt), now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
+	effects := s.controller.Update(now, clusterTime, shardWait, s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}

@@ -34,8 +34,8 @@ func TestLongPollIntervalAloneLimitsCameras(t *testing.T) {
 			SendNotice:  func(camera media.CameraID, notice wire.Notice) { limits[camera] = notice.RateLimit },
 			Logger:      slog.New(slog.DiscardHandler),
 		})
-		for range 5 {
-			service.updateLimits()
+		for range maxPausedCount + 5 {
+			service.updateLimits(media.Now())
 		}
 		assert.Len(t, limits, expectedLimitedCount, "poll interval %v", pollInterval)
 		assert.Equal(t, expectedLimitedCount > 0, service.IsOverloaded(), "poll interval %v", pollInterval)
