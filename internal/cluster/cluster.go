@@ -145,7 +145,6 @@ func (c *Cluster) loadState(ctx context.Context) error {
 func newMemberConfig(directory *statedir.Directory, node config.Node, logger *slog.Logger) member.Config {
 	return member.Config{
 		Directory: directory.EtcdPath(), Address: node.Cluster.Advertise, SourceIP: getSourceIP(node), Logger: logger,
-		SpansSites:  node.FailureDomain != "",
 		KeyPairFile: directory.KeyPairPath(), AuthorityFile: directory.AuthorityPath(), ServerName: pki.ProtocolServerName,
 	}
 }
@@ -226,6 +225,11 @@ func (c *Cluster) IsLeader() bool { return c.supervisor.prober.getOwnStatus().Vi
 // SetStallSource tells the leader how long this node has recently stalled, so that it can move the node's vote.
 func (c *Cluster) SetStallSource(getStallTime func() time.Duration) {
 	c.supervisor.prober.stallSource.Store(&stallSource{getStallTime, time.Now()})
+}
+
+// SetReachability makes this node send its requests to the voters that isReachable, before any others.
+func (c *Cluster) SetReachability(isReachable func(control.NodeID) bool) {
+	c.store.endpoints.isReachable.Store(&isReachable)
 }
 
 // Removed is closed once the node has been removed from the cluster. It should then stop.

@@ -17,14 +17,13 @@ import (
 )
 
 const (
-	// A request also goes to the next endpoint after hedgeDelay, plus hedgeDelayPerKey for each key, plus the
-	// hedgeRoundTrips between sites that a commit can take: to a voter, to the leader and to a majority.
-	hedgeDelay       = 60 * time.Millisecond
-	hedgeDelayPerKey = 50 * time.Microsecond
-	hedgeRoundTrips  = 3
+	// The first attempt of a request takes at most attemptTimeout, plus timeoutPerKey for each key. That covers an election and
+	// the three round trips between sites that a commit can take: to a voter, to the leader and to a majority.
+	attemptTimeout = 450*time.Millisecond + 3*control.MaxSiteRoundTrip
+	timeoutPerKey  = 500 * time.Microsecond
 	// retryDelay separates two attempts on one endpoint.
 	retryDelay = 50 * time.Millisecond
-	// failurePenalty is how long an endpoint that failed, or lost to a later one, is tried last.
+	// failurePenalty is how long an endpoint that failed is tried last.
 	failurePenalty = 3 * time.Second
 	// quorumTimeout is how long after the last sign of a leader the quorum counts as lost.
 	quorumTimeout = 2500 * time.Millisecond
@@ -73,6 +72,8 @@ type endpoints struct {
 	selfAddress string
 	// local is this node's running member, or nil.
 	local atomic.Pointer[member.Member]
+	// isReachable is nil until Cluster.SetReachability.
+	isReachable atomic.Pointer[func(control.NodeID) bool]
 
 	// quorumPeriod counts the times that this process has gained the quorum.
 	quorumPeriod atomic.Int64
@@ -82,14 +83,11 @@ type endpoints struct {
 	running      map[control.NodeID]bool
 	failedAt     map[control.NodeID]time.Time
 	leaderSeenAt time.Time
-	// leastRoundTrips holds the duration of the fastest probe of each node.
-	leastRoundTrips map[control.NodeID]time.Duration
 }
 
 func newEndpoints(self control.NodeID, nodes *control.NodeTable, client *http.Client) *endpoints {
 	return &endpoints{
 		self: self, nodes: nodes, client: client, running: map[control.NodeID]bool{}, failedAt: map[control.NodeID]time.Time{},
-		leastRoundTrips: map[control.NodeID]time.Duration{},
 	}
 }
 
@@ -109,25 +107,6 @@ func (e *endpoints) recordFailure(node control.NodeID) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.failedAt[node] = time.Now()
-}
-
-func (e *endpoints) recordRoundTrip(node control.NodeID, roundTrip time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.leastRoundTrips[node] = min(cmp.Or(e.leastRoundTrips[node], control.MaxSiteRoundTrip), roundTrip)
-}
-
-// getSiteRoundTrip returns the round trip to the farthest voter of another declared domain, or 0.
-func (e *endpoints) getSiteRoundTrip() (roundTrip time.Duration) {
-	self, _ := e.nodes.Get(e.self)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, node := range e.nodes.List() {
-		if node.Voter && node.FailureDomain != self.FailureDomain {
-			roundTrip = max(roundTrip, e.leastRoundTrips[node.ID])
-		}
-	}
-	return roundTrip
 }
 
 func (e *endpoints) recordLeaderSeen() {
@@ -153,7 +132,7 @@ func (e *endpoints) hasQuorum() bool {
 	return time.Since(e.leaderSeenAt) < quorumTimeout
 }
 
-// listByPreference returns the local member first, then those of this node's domain, and recently failed endpoints last.
+// listByPreference returns the local member first, then those of this node's domain, and unreachable or recently failed endpoints last.
 // Equals are rotated by this node's ID, which spreads the nodes over the voters.
 func (e *endpoints) listByPreference() []endpoint {
 	// The only voter has every commit. If it is a fork, the revisions of other members belong to another history.
@@ -179,67 +158,48 @@ func (e *endpoints) listByPreference() []endpoint {
 		list = slices.Insert(list, 0, endpoint{e.self, remoteMember{e.client, e.selfAddress}})
 	}
 	now := time.Now()
-	getFailureAge := func(p endpoint) time.Duration { return min(now.Sub(e.failedAt[p.node]), failurePenalty) }
+	getFailureAge := func(p endpoint) time.Duration {
+		// An unreachable node has its turn once the others have failed, because only its mesh port may be blocked.
+		if isReachable := e.isReachable.Load(); isReachable != nil && !(*isReachable)(p.node) {
+			return min(now.Sub(e.failedAt[p.node]), failurePenalty/2)
+		}
+		return min(now.Sub(e.failedAt[p.node]), failurePenalty)
+	}
 	slices.SortStableFunc(list, func(a, b endpoint) int { return cmp.Compare(getFailureAge(b), getFailureAge(a)) })
 	return list
 }
 
 type memberCall func(context.Context, memberService) (member.Outcome, error)
 
-type attemptResult struct {
-	node    control.NodeID
-	outcome member.Outcome
-	err     error
-}
-
-// callAny returns the first successful result of call, which must be idempotent. It adds another
-// endpoint whenever the ones in use fail or are slow, so a paused or cut-off voter costs one hedge
-// delay.
+// callAny returns the first successful result of call, which must be idempotent. It tries one endpoint at a time, and doubles its
+// timeout after each, so that overloaded voters get few copies of a request.
 func (e *endpoints) callAny(ctx context.Context, keyCount int, call memberCall) (member.Outcome, error) {
-	delay := hedgeDelay + hedgeRoundTrips*e.getSiteRoundTrip() + time.Duration(keyCount)*hedgeDelayPerKey
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout+10*delay)
+	timeout := attemptTimeout + time.Duration(keyCount)*timeoutPerKey
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout+timeout)
 	defer cancel()
-	results := make(chan attemptResult)
-	var started []control.NodeID
+	var failed []control.NodeID
 	lastError := errors.New("no voter answered")
 	for ctx.Err() == nil {
-		for _, candidate := range e.listByPreference() {
-			if !slices.Contains(started, candidate.node) {
-				started = append(started, candidate.node)
-				group.Go(func() { repeatCall(ctx, candidate, call, results) })
-				break
-			}
+		candidates := e.listByPreference()
+		if len(candidates) == 0 || slices.Contains(failed, candidates[0].node) {
+			failed, _ = nil, wait.Sleep(ctx, retryDelay) // The loop's condition handles the end of ctx.
+			continue
 		}
-		select {
-		case result := <-results:
-			if result.err != nil {
-				lastError = result.err
-				continue
-			}
-			for _, slower := range started[:slices.Index(started, result.node)] {
-				e.recordFailure(slower)
-			}
+		attemptCtx, cancelAttempt := context.WithTimeout(ctx, timeout)
+		outcome, err := call(attemptCtx, candidates[0].service)
+		hasTimedOut := attemptCtx.Err() != nil
+		cancelAttempt()
+		switch {
+		case err == nil:
 			e.recordLeaderSeen()
-			return result.outcome, nil
-		case <-time.After(delay):
-		case <-ctx.Done():
+			return outcome, nil
+		case ctx.Err() != nil: // A caller's short timeout says nothing of the endpoint.
+			continue
+		case hasTimedOut:
+			timeout *= 2
 		}
+		e.recordFailure(candidates[0].node)
+		failed, lastError = append(failed, candidates[0].node), err
 	}
 	return member.Outcome{}, fmt.Errorf("%w: %w (%w)", control.ErrUnavailable, ctx.Err(), lastError)
-}
-
-// repeatCall calls one endpoint until it succeeds or ctx ends, and reports every attempt.
-func repeatCall(ctx context.Context, target endpoint, call memberCall, results chan<- attemptResult) {
-	for {
-		outcome, err := call(ctx, target.service)
-		select {
-		case results <- attemptResult{target.node, outcome, err}:
-		case <-ctx.Done():
-		}
-		if err == nil || wait.Sleep(ctx, retryDelay) != nil {
-			return
-		}
-	}
 }

@@ -202,11 +202,8 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 	if !p.local.disk.isStalled() {
 		request.Sender = p.getOwnStatus()
 	}
-	startedAt := time.Now()
 	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, request)
-	if err == nil {
-		p.store.endpoints.recordRoundTrip(target.ID, time.Since(startedAt))
-	} else {
+	if err != nil {
 		p.store.endpoints.recordFailure(target.ID)
 	}
 	p.mutex.Lock()

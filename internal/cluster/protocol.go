@@ -24,9 +24,6 @@ var (
 	executeMethod = rpc.Method[member.Transaction, member.Outcome]{Path: "/v1/execute", MaxRequestBytes: maxLargeRequestBytes}
 	changesMethod = rpc.Method[control.Revision, member.Changes]{Path: "/v1/changes", MaxRequestBytes: maxSmallRequestBytes}
 	deltaMethod   = rpc.Method[control.Revision, control.Delta]{Path: "/v1/delta", MaxRequestBytes: maxSmallRequestBytes}
-	logMethod     = rpc.Method[struct{}, voters.Log]{Path: "/v1/log", MaxRequestBytes: maxSmallRequestBytes}
-	// campaignMethod makes the node's member a candidate, if it follows the leader with the given ID, or none.
-	campaignMethod = rpc.Method[uint64, struct{}]{Path: "/v1/campaign", MaxRequestBytes: maxSmallRequestBytes}
 )
 
 type joinRequest struct {

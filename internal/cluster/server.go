@@ -61,8 +61,6 @@ func (c *Cluster) newServer() *http.Server {
 	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
 	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))
 	deltaMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.ReadDelta))
-	logMethod.Handle(nodesOnly, c.serveLog)
-	campaignMethod.Handle(nodesOnly, c.serveCampaign)
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
 	sameHistoryOnly := c.refuseOtherHistories(nodesOnly)
 	server := &http.Server{

@@ -21,8 +21,8 @@ func (n *node) buildMesh() error {
 	n.applyAddresses(n.cluster.Nodes().List())
 	n.addCleanup(control.NewNodeTable(n.cluster.Store(), n.logger, n.applyAddresses).Close)
 	n.cluster.SetStallSource(n.mesh.GetStallTime)
+	n.cluster.SetReachability(n.mesh.IsReachable)
 	n.addComponent("mesh", n.mesh.Run)
-	n.addComponent("etcd leader check", n.runLeaderCheck)
 	return nil
 }
 

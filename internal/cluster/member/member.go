@@ -39,9 +39,6 @@ import (
 const (
 	tickMilliseconds = 45
 	electionTicks    = 5
-	// A leader that hears no quorum for as many ticks steps down. After a site's loss the quorum is all remaining voters,
-	// so any stall would cause an election that again needs them all. The mesh replaces a failed leader sooner.
-	siteElectionTicks = 12
 )
 
 const (
@@ -78,8 +75,6 @@ type Config struct {
 	// HasMovedPeers makes the member save a snapshot once it has replayed its log. The addresses in that log replace those of
 	// UpdatePeerAddresses, which the snapshot prevents at the next start.
 	HasMovedPeers bool
-	// SpansSites selects siteElectionTicks.
-	SpansSites bool
 	// MaxDatabaseBytes is etcd's quota for its database file. The default is 4 GiB.
 	MaxDatabaseBytes int64
 	// KeyPairFile and AuthorityFile are PEM files. etcd reads KeyPairFile for each connection.
@@ -148,10 +143,6 @@ func newServerConfig(c Config, hook fatalHook) config.ServerConfig {
 	if c.SourceIP != nil { // etcd appends ":0", so an IPv6 address needs its brackets.
 		sourceHost = strings.TrimSuffix(net.JoinHostPort(c.SourceIP.String(), ""), ":")
 	}
-	ticks := electionTicks
-	if c.SpansSites {
-		ticks = siteElectionTicks
-	}
 	return config.ServerConfig{
 		Name: c.Name, DataDir: c.Directory, Logger: logger,
 		PeerURLs: peerURLs[c.Name], InitialPeerURLsMap: peerURLs, InitialClusterToken: c.Name, NewCluster: len(c.Peers) == 0,
@@ -159,7 +150,7 @@ func newServerConfig(c Config, hook fatalHook) config.ServerConfig {
 			CertFile: c.KeyPairFile, KeyFile: c.KeyPairFile, TrustedCAFile: c.AuthorityFile,
 			ServerName: c.ServerName, MinVersion: tls.VersionTLS13, LocalAddr: sourceHost,
 		},
-		TickMs: tickMilliseconds, ElectionTicks: ticks, InitialElectionTickAdvance: c.SpansSites, PreVote: true,
+		TickMs: tickMilliseconds, ElectionTicks: electionTicks, PreVote: true,
 		// voters.Plan checks the quorum itself. etcd's check refuses changes for 5 s after a connect.
 		StrictReconfigCheck: false, MaxLearners: maxLearners,
 		SnapshotCount: snapshotInterval, SnapshotCatchUpEntries: retainedLogEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
@@ -221,3 +212,6 @@ func runAttached[T any](ctx context.Context, m *Member, request func(context.Con
 		return zero, errStopped
 	}
 }
+
+// ID returns the member's voters.Member.ID.
+func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }

@@ -108,9 +108,9 @@ type HandOver struct {
 }
 
 // PlanHandOver returns the change by which this node improves current, whose owner and replica are alive. The member that will be
-// the owner makes the change, and only the replica succeeds an owner, because it has every frame. usesStandbys says that the camera
-// may have a standby.
-func (v *View) PlanHandOver(camera media.CameraID, current Members, urgency Urgency, usesStandbys bool) HandOver {
+// the owner makes the change, and only the replica succeeds an owner, because it has every frame. changesStandby says that the
+// standby may be added or replaced.
+func (v *View) PlanHandOver(camera media.CameraID, current Members, urgency Urgency, changesStandby bool) HandOver {
 	succession := v.planSuccession(camera, current, urgency)
 	switch {
 	case current.Replica.Info.ID == v.self.Node:
@@ -118,7 +118,7 @@ func (v *View) PlanHandOver(camera media.CameraID, current Members, urgency Urge
 	case current.Owner.Info.ID != v.self.Node || succession.Owner != nil:
 		return HandOver{}
 	}
-	if next := v.planNewReplica(camera, current, urgency); next.Owner != nil || !usesStandbys {
+	if next := v.planNewReplica(camera, current, urgency); next.Owner != nil || !changesStandby {
 		return next
 	}
 	return v.planNewStandby(camera, current, urgency)
