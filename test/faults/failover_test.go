@@ -21,8 +21,7 @@ func TestOneWayCutsBetweenTheOwnerAndTheOtherMembers(t *testing.T) {
 	require.NoError(t, c.CutLink(members[1], members[0]))
 	c.waitUntilLive(c.cameras...)
 
-	standby := 3 - members[0] - members[1]
-	require.NoError(t, c.CutLink(standby, members[0]))
+	require.NoError(t, c.CutLink(3-members[0]-members[1], members[0]))
 	c.waitUntil("the viewer has a newer epoch", func() bool { return c.cameras[0].getState().epoch > epoch })
 	c.waitUntilLive(c.cameras...)
 	require.NoError(t, c.Heal())
@@ -67,7 +66,7 @@ func TestWorkingPairStreamsAndAdmitsWithoutQuorum(t *testing.T) {
 	var camera *testCamera
 	var otherVoters []int
 	for _, camera = range c.cameras {
-		members := c.getMemberIndexes(camera)
+		members := c.getMemberIndexes(camera)[:2]
 		otherVoters = slices.DeleteFunc(slices.Clone(voters), func(index int) bool { return slices.Contains(members, index) })
 		if len(otherVoters) == 2 {
 			break
@@ -94,7 +93,10 @@ func TestSlowNodeHandsOverItsCamerasUntilItRecovers(t *testing.T) {
 	t.Parallel()
 	c := startCameras(t, clustertest.Start(t, localcluster.Options{NodeCount: 3, Degradable: true}), 9, lightWorkload)
 	slowIndex := c.getMemberIndexes(c.cameras[0])[0]
-	usesSlowNode := func(camera *testCamera) bool { return slices.Contains(c.getMemberIndexes(camera), slowIndex) }
+	usesSlowNode := func(camera *testCamera) bool { // With three nodes it stays the standby.
+		members := c.getMemberIndexes(camera)
+		return slices.Contains(members[:min(len(members), 2)], slowIndex)
+	}
 	// This delay is too short for a suspicion.
 	degradation := link.Degradation{Delay: 170 * time.Millisecond}
 	c.Port(slowIndex).AddDegradation(degradation)

@@ -74,11 +74,13 @@ func (c *testCluster) waitUntilLive(cameras ...*testCamera) {
 	})
 }
 
-// getMemberIndexes returns the node indexes of the camera's owner and replica, or nil if no node answers.
+// getMemberIndexes returns the node indexes of the camera's owner, replica and standby, if it has one, or nil if no node answers.
 func (c *testCluster) getMemberIndexes(camera *testCamera) (indexes []int) {
 	if detail, err := c.Client().GetCamera(c.t.Context(), camera.id); err == nil {
-		for _, id := range []int{detail.OwnerNode, detail.ReplicaNode} {
-			indexes = append(indexes, c.getNodeIndex(id))
+		for _, id := range []int{detail.OwnerNode, detail.ReplicaNode, detail.StandbyNode} {
+			if id != 0 {
+				indexes = append(indexes, c.getNodeIndex(id))
+			}
 		}
 	}
 	return indexes

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -96,13 +97,11 @@ func TestViewersAndEdgesElsewhereNeedNoWatchForATakeover(t *testing.T) {
 	c.viewer.ignoresRedirects = true
 	s.runFor(time.Second)
 	resumeWatches := applyToNodes(s.nodes, func(n *node) func() { return raiseCounters(&n.watchStalls) })
-	var killed []*node
-	for index := range 2 {
-		killed = append(killed, c.getMemberNodes()[0])
-		killed[index].killProcess(true)
+	for range 2 {
+		c.getMemberNodes()[0].killProcess(true)
 		s.runFor(3 * time.Second)
 	}
-	assert.NotContains(t, killed, c.getMemberNodes()[0])
+	assert.Len(t, slices.Compact(slices.Sorted(maps.Values(c.owners))), 3)
 	assert.Equal(t, outside[0].process.self, c.viewer.process.self)
 	assert.Less(t, c.viewer.getPictureAge(), time.Second/2)
 	assert.Zero(t, s.summary.Gaps)

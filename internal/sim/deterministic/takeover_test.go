@@ -48,16 +48,25 @@ func TestHelloWaitsAtTheReplicaForTheTakeover(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestOwnerOfAPairThatIsOnlyLateKeepsItsSessions(t *testing.T) {
-	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, DomainCount: 2, CameraCount: 12})
-	sessionCount := s.countSessions()
-	for range 4 {
-		s.scheduleAfter(190*time.Millisecond, s.nodes[0].pauseProcess())
-		s.runFor(time.Second + tickInterval/2)
+// With a standby, the agent of a watched camera may have a late owner replaced.
+func TestOwnerThatIsOnlyLateKeepsItsSessions(t *testing.T) {
+	for name, domainCount := range map[string]int{"watched, with no standby": 2, "unwatched": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, DomainCount: domainCount, CameraCount: 12})
+			for _, c := range s.cameras {
+				c.viewer.setAway(domainCount == 3)
+			}
+			s.runFor(15 * time.Second) // The demand outlasts the viewers.
+			sessionCount := s.countSessions()
+			for range 4 {
+				s.scheduleAfter(190*time.Millisecond, s.nodes[0].pauseProcess())
+				s.runFor(time.Second + tickInterval/2)
+			}
+			assert.Zero(t, s.summary.EpochChanges+s.summary.PromisedEpochs)
+			assert.Equal(t, sessionCount, s.countSessions())
+			requireRecovery(t, s)
+		})
 	}
-	assert.Zero(t, s.summary.EpochChanges)
-	assert.Equal(t, sessionCount, s.countSessions())
-	requireRecovery(t, s)
 }
 
 func TestSessionContinuesWhenOnlyTheReplicaChanges(t *testing.T) {
