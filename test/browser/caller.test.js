@@ -124,6 +124,8 @@ test("a caller's phone and ffmpeg's WHIP are live through the death of a gateway
   await clickButton(phone, "Switch camera");
   await waitUntil("the picture is wide", async () => !await isUpright(tile));
 
+  gateways.network.changeNetwork();
+  await waitForNewVideo([tile]);
   const resumedAt = await failGatewayAndNode(cameraId, tiles);
   await phone.reload();
   await clickButton(phone, "Allow camera");

@@ -1,18 +1,21 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { open, writeFile } from "node:fs/promises";
-import { connect, createServer } from "node:net";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { waitUntil } from "./browser.js";
+import { PhoneNetwork, PUBLIC_ADDRESS } from "./phone-network.js";
 
 export const AGENCY = "Cedar County 911";
 
+const parsePort = (address) => Number(address.split(":")[1]);
+
 /** Gateway processes behind one balancer, which sends each HTTP connection to the first gateway that runs. */
 export class Gateways {
+  network = new PhoneNetwork();
   #cluster;
   /** Each has its configuration file, its HTTP address and its process. */
   #members = [];
-  #sockets = new Set();
   #balancer = createServer((socket) => this.#forwardConnection(socket));
 
   /** settings are added to each gateway's file. */
@@ -44,30 +47,28 @@ export class Gateways {
 
   async stop() {
     await Promise.all(this.#members.map((_, index) => this.killGateway(index)));
-    for (const socket of this.#sockets) socket.destroy();
+    this.network.close();
     this.#balancer.close();
   }
 
   async #addGateway(name, settings) {
     const { enrolment_token: token } = await this.#cluster.requestJSON("POST", "/gateways", { name });
     const drawAddress = () => this.#cluster.callMethod("drawAddress");
-    const address = await drawAddress();
+    const [address, webrtcAddress] = [await drawAddress(), await drawAddress()];
+    await this.network.relayPort(parsePort(webrtcAddress));
     const stateDirectory = join(this.#cluster.directory, name);
     const file = `${stateDirectory}.yaml`;
     await writeFile(file, JSON.stringify({
       enrolment_token: token, state_directory: stateDirectory, agency: AGENCY, public_host: "127.0.0.1", public_url: this.url,
-      https_listen: address, webrtc_listen: await drawAddress(), srt_listen: await drawAddress(), rtmp_listen: await drawAddress(), ...settings,
+      https_listen: address, webrtc_listen: webrtcAddress, webrtc_addresses: [PUBLIC_ADDRESS],
+      srt_listen: await drawAddress(), rtmp_listen: await drawAddress(), ...settings,
     }), { mode: 0o600 });
     await this.startGateway(this.#members.push({ file, address }) - 1);
   }
 
   #forwardConnection(socket) {
-    const [host, port] = this.#members.find((member) => member.isRunning)?.address.split(":") ?? [];
-    if (!host) return socket.destroy();
-    const upstream = connect(Number(port), host);
-    for (const [from, to] of [[socket, upstream], [upstream, socket]]) {
-      this.#sockets.add(from);
-      from.on("error", () => {}).on("close", () => this.#sockets.delete(from) && to.destroy()).pipe(to);
-    }
+    const address = this.#members.find((member) => member.isRunning)?.address;
+    if (address) this.network.relayConnection(socket, parsePort(address));
+    else socket.destroy();
   }
 }
