@@ -73,6 +73,11 @@ export class CameraPanel {
     this.#requestPage();
   }
 
+  /** @param {HTMLButtonElement} button It goes below the list. */
+  addButton(button) {
+    this.element.append(button);
+  }
+
   focusSearch() {
     this.#search.focus();
     this.#search.select();

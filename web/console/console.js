@@ -4,7 +4,7 @@ import { LiveViewer } from "../stream/live-viewer.js";
 import { CameraDirectory } from "./camera-directory.js";
 import { CameraPanel } from "./camera-panel.js";
 import { createCommands } from "./commands.js";
-import { createControls } from "./controls.js";
+import { createCommandButton, createControls } from "./controls.js";
 import { bindKeys } from "./keyboard.js";
 import { Playback } from "./playback.js";
 import { reportReplayViews } from "./replay-views.js";
@@ -35,6 +35,7 @@ export function startConsole(container, session) {
   /** @type {Wall} */
   const wall = new Wall(model, () => commands);
   const commands = createCommands(model, { cameraPanel, wall, map, timeline, canExport: session.user.role !== "viewer" });
+  cameraPanel.addButton(createCommandButton("phone", commands.createCallerLink, "Ask a caller for video"));
   const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
   container.append(cameraPanel.element, createElement("div", { className: "stage" }, wall.element, map.element), footer);
   bindKeys(commands, model.layout);

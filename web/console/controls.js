@@ -51,7 +51,7 @@ export function createControls({ playback }, commands) {
       createCommandButton("stepForward", commands.stepForward), createCommandButton("forward", commands.advance, "30 s"),
       speedSelect, createTimeForm(playback), liveButton),
     createElement("div", { className: "row" },
-      createCommandButton("phone", commands.createCallerLink, "Caller"), createCommandButton("bookmark", commands.addBookmark),
+      createCommandButton("bookmark", commands.addBookmark),
       createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("download", commands.exportVideo, "Export"),
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));
 }
