@@ -20,6 +20,9 @@ const (
 	maxQueuedRoundTrip = 500 * time.Millisecond
 )
 
+// MinSilence is the least time for which a peer with PeerState.WentSilent had been silent when it became unreachable.
+const MinSilence = suspectAfterTicks * heartbeatInterval
+
 // Detector is the failure detector for one peer. It is a state machine, which the deterministic simulation runs too.
 type Detector struct {
 	member     Member

@@ -164,11 +164,12 @@ func (c *Coordinator) requestSeals(camera *cameraState) {
 // getSealDeadline returns when a configuration that has not ended moves to Record.Unsealed, or media.Never: sealTimeout after two of
 // the members in unsealed fell silent, or after requestedAt, if that is not zero.
 func (c *Coordinator) getSealDeadline(unsealed []mesh.Member, appliedAt, requestedAt media.Instant) media.Instant {
-	silent := slices.DeleteFunc(unsealed, func(member mesh.Member) bool { return c.isReachable(member.Node) })
-	since := media.Never
-	if failureTimes := c.listFailureTimes(silent, appliedAt); len(failureTimes) > 1 {
-		since = failureTimes[1]
+	silenceTimes := []media.Instant{media.Never, media.Never}
+	for _, member := range unsealed {
+		silenceTimes = append(silenceTimes, c.getSilenceTime(member, appliedAt))
 	}
+	slices.Sort(silenceTimes)
+	since := silenceTimes[1]
 	if requestedAt != 0 {
 		since = min(since, requestedAt)
 	}

@@ -75,7 +75,7 @@ func TestTwoUnreachableMembersAreReplacedUnsealedUntilOneReturns(t *testing.T) {
 	for _, lost := range [][]mesh.NodeID{{1, 2}, {1, 3}, {2, 3}, {1, 2, 3}} {
 		c := newTestCluster(t, 7)
 		c.setStopped(true, lost...)
-		assert.InDelta(t, sealTimeout.Seconds(), c.runUntilCommitted().Seconds(), 0.1, "nodes %v", lost)
+		assert.InDelta(t, (sealTimeout - mesh.MinSilence).Seconds(), c.runUntilCommitted().Seconds(), 0.1, "nodes %v", lost)
 		require.True(t, c.stored.IsUnsealed(1))
 		assert.Less(t, c.runUntil(func() bool { return c.getServing().IsAssigned() }), roundTripDuration)
 

@@ -91,6 +91,20 @@ func (c *Coordinator) getFailureTime(member mesh.Member, appliedAt media.Instant
 	}
 }
 
+// getSilenceTime is getFailureTime without the time that the suspicion took, or media.Never if any process of the node is reachable.
+func (c *Coordinator) getSilenceTime(member mesh.Member, appliedAt media.Instant) media.Instant {
+	switch node, failedAt := c.view.Node(member.Node), c.getFailureTime(member, appliedAt); {
+	case node == nil || failedAt == media.Never:
+		return failedAt
+	case node.Reachable:
+		return media.Never
+	case node.WentSilent:
+		return max(appliedAt, failedAt.Add(-mesh.MinSilence))
+	default:
+		return failedAt
+	}
+}
+
 // listFailureTimes returns the getFailureTime of each of members, in rising order.
 func (c *Coordinator) listFailureTimes(members []mesh.Member, appliedAt media.Instant) []media.Instant {
 	times := make([]media.Instant, 0, 3)
