@@ -9,6 +9,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
 )
 
 const benchmarkNodeCount, benchmarkSubclusterSize = 60, 12
@@ -36,9 +37,13 @@ func newStateRecords(cameraCount int) (records []*record.Record) {
 	for index := range cameraCount {
 		owner, round := index%benchmarkNodeCount, index/benchmarkNodeCount
 		first := owner - owner%benchmarkSubclusterSize
-		replica := first + (owner+1+round%2+3*(round/2))%benchmarkSubclusterSize
+		getMember := func(offset int) mesh.Member {
+			return newMember(mesh.NodeID(first + (owner+offset)%benchmarkSubclusterSize + 1))
+		}
 		added := &record.Record{Camera: media.CameraID(index + 1), Revision: 1}
-		added.Configuration = record.Configuration{Epoch: 1, Owner: newMember(mesh.NodeID(owner + 1)), Replica: newMember(mesh.NodeID(replica + 1))}
+		added.Configuration = record.Configuration{
+			Epoch: 1, Owner: getMember(0), Replica: getMember(1 + round%2 + 3*(round/2)), Standby: getMember(2 - round%2 + 3*(round/8)),
+		}
 		added.Subcluster = control.SubclusterID(owner / benchmarkSubclusterSize)
 		records = append(records, added)
 	}
@@ -54,6 +59,11 @@ func BenchmarkCoordinator(b *testing.B) {
 			c := New(0, newMember(1))
 			c.ApplyUpdate(0, 1, records, nil)
 			c.ApplyObservation(0, healthy)
+			for _, added := range records {
+				if added.HasMember(c.self) {
+					c.HandleReport(0, Report{Record: added, Status: replication.Status{IsSynchronized: true}})
+				}
+			}
 			c.Tick(0)
 			c.TakeEffects()
 			return c
@@ -67,6 +77,17 @@ func BenchmarkCoordinator(b *testing.B) {
 			for c := load(); b.Loop(); {
 				c.ApplyObservation(newInstant(5), healthy)
 				c.Tick(newInstant(5))
+			}
+		})
+		b.Run("view without a site/"+strconv.Itoa(cameraCount), func(b *testing.B) {
+			c := load()
+			for now := newInstant(5); now < newInstant(8); now = now.Add(proposalInterval) {
+				c.ApplyObservation(now, siteDown)
+				c.Tick(now)
+			}
+			for b.Loop() {
+				c.ApplyObservation(newInstant(8), siteDown)
+				c.Tick(newInstant(8))
 			}
 		})
 		b.Run("site loss/"+strconv.Itoa(cameraCount), func(b *testing.B) {
