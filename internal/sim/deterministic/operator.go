@@ -14,19 +14,24 @@ const (
 // submitEdit retries edit on random nodes until it succeeds and is not pending, then calls onSuccess.
 // Earlier attempts stay in progress, as they do behind abandoned API requests.
 func (c *camera) submitEdit(edit record.Edit, onSuccess func()) {
-	isDone := false
+	// editEpoch is the first epoch that has the edit.
+	isDone, editEpoch := false, c.getRecord().GetFirstEpoch()
 	// An attempt that outlives the operator's request must not undo the operator's next one.
 	guardedEdit := func(r *record.Record) (bool, error) {
 		if isDone {
 			return false, nil
 		}
-		return edit(r)
+		isChanged, err := edit(r)
+		if isChanged {
+			editEpoch = max(editEpoch, r.GetFirstEpoch())
+		}
+		return isChanged, err
 	}
 	submit := func() bool {
 		if n := c.sim.drawNode(); n.isRunning() && !isDone {
 			n.process.coordinator.SubmitEdit(n.process.getNow(), c.id, guardedEdit, func(edited *record.Record, err error) {
-				if err == nil && !edited.HasUnendedConfigurations() && !isDone {
-					c.requireEnded(edited.GetFirstEpoch(), nil, "an edit succeeds")
+				if err == nil && len(edited.Unsealed) == 0 && !isDone {
+					c.requireEnded(editEpoch, nil, "an edit succeeds")
 					isDone = true
 					c.sim.scheduleAfter(0, onSuccess)
 				}

@@ -38,6 +38,8 @@ var shortcuts = []shortcut{
 		"if ENABLED && e.EpochIndex > 0 && e.Owner != s.self { return }\ns.wakeAfterTakeover(e)\n"},
 	{"an edit passes only the current epoch", "ownership/record/edit.go",
 		"Configuration{Epoch: r.GetEndEpoch()} }", "Configuration{Epoch: map[bool]media.Epoch{true: r.Epoch + 1, false: r.GetEndEpoch()}[ENABLED]} }"},
+	{"an edit succeeds before its seals", "ownership/coordinator/intents.go",
+		"return listed.Epoch < committed.firstEpoch", "return !ENABLED && listed.Epoch < committed.firstEpoch"},
 	{"a restore skips no epoch", "ownership/record/schema.go",
 		"	r.skipToEpoch(r.GetEndEpoch()", "if ENABLED { skipped = 0 }\nr.skipToEpoch(r.GetEndEpoch()"},
 	{"a frame is released when it is sent", "ownership/replication/owner.go",
