@@ -22,7 +22,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 const (
@@ -174,7 +174,7 @@ func (c *camera) waitForBackfill(minCount int) (frames []client.Frame) {
 }
 
 // exportPictures exports the whole recording and decodes its files, in order, with ffmpeg.
-func (c *camera) exportPictures() (pictures h264forms.Pictures, fileCount int) {
+func (c *camera) exportPictures() (pictures videoforms.Pictures, fileCount int) {
 	data := c.downloadExport()
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	require.NoError(c.t, err)
@@ -190,15 +190,15 @@ func (c *camera) exportPictures() (pictures h264forms.Pictures, fileCount int) {
 	return pictures, fileCount
 }
 
-func decodePictures(t testing.TB, path string) h264forms.Pictures {
-	pictures, err := h264forms.DecodePictures(t.Context(), path)
+func decodePictures(t testing.TB, path string) videoforms.Pictures {
+	pictures, err := videoforms.DecodePictures(t.Context(), path)
 	require.NoError(t, err)
 	require.NotEmpty(t, pictures.Hashes)
 	return pictures
 }
 
 func generateClip(t testing.TB, formName string) string {
-	path, err := h264forms.Find(formName).Generate(t.Context(), t.TempDir())
+	path, err := videoforms.Find(formName).Generate(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	return path
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media/nal"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 func TestEveryFormReplaysAndExportsToIdenticalPictures(t *testing.T) {
@@ -25,7 +25,7 @@ func TestEveryFormReplaysAndExportsToIdenticalPictures(t *testing.T) {
 		require.NoError(t, c.startAgent("--source", "-").waitForExit())
 		c.checkRecording(clip)
 	}}
-	for _, form := range slices.Concat(h264forms.Forms, h264forms.H265Forms) {
+	for _, form := range slices.Concat(videoforms.H264Forms, videoforms.H265Forms) {
 		subtests[form.Name] = func(t *testing.T) {
 			c, clip := addCamera(t, api), generateClip(t, form.Name)
 			require.NoError(t, c.startAgent("--source", clip).waitForExit())

@@ -16,7 +16,7 @@ import (
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 func TestH265ReachesOnlyTheReadersThatCanDecodeIt(t *testing.T) {
@@ -35,7 +35,7 @@ func TestH265ReachesOnlyTheReadersThatCanDecodeIt(t *testing.T) {
 			c.startAgent("--source", h265Clip, "--loop")
 			c.waitForBackfill(20)
 			url := fmt.Sprintf("rtsp://any:%s@%s/cameras/%d", cluster.ClientConfig().Token, rtspAddress, c.id)
-			output, err := h264forms.RunFFmpeg(t.Context(), "-rtsp_transport", "tcp", "-i", url, "-frames", "70", "-fps_mode", "passthrough", "-f", "framemd5", "-")
+			output, err := videoforms.RunFFmpeg(t.Context(), "-rtsp_transport", "tcp", "-i", url, "-frames", "70", "-fps_mode", "passthrough", "-f", "framemd5", "-")
 			require.NoError(t, err)
 			hashes := regexp.MustCompile(`(?m)^0,.* ([0-9a-f]{32})$`).FindAllStringSubmatch(string(output), -1)
 			require.Len(t, hashes, 70)

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/agent/agenttest"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 func TestUDPSourceListensOnAModemOnlyIfToldTo(t *testing.T) {
@@ -24,7 +24,7 @@ func TestUDPSourceListensOnAModemOnlyIfToldTo(t *testing.T) {
 	)
 	encodeStream := func(codec string) []byte {
 		path := filepath.Join(t.TempDir(), "clip.ts")
-		_, err := h264forms.RunFFmpeg(t.Context(), "-f", "lavfi", "-i", "testsrc2=size=64x64:duration=0.4", "-c:v", codec, path)
+		_, err := videoforms.RunFFmpeg(t.Context(), "-f", "lavfi", "-i", "testsrc2=size=64x64:duration=0.4", "-c:v", codec, path)
 		require.NoError(t, err)
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/agent/agenttest"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 // clipFrameCount is the length of each form that these tests loop.
@@ -65,7 +65,7 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 	subtests["rotated-file"] = func(t *testing.T) {
 		c := addCamera(t, api)
 		clip := c.joinPath("rotated.mp4")
-		_, err := h264forms.RunFFmpeg(t.Context(), "-i", generateClip(t, "baseline"), "-c", "copy", "-metadata:s:v", "rotate=90", clip)
+		_, err := videoforms.RunFFmpeg(t.Context(), "-i", generateClip(t, "baseline"), "-c", "copy", "-metadata:s:v", "rotate=90", clip)
 		require.NoError(t, err)
 		require.NoError(t, c.startAgent("--source", clip).waitForExit())
 		c.checkRecording(clip)

@@ -12,7 +12,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
@@ -22,7 +22,7 @@ func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
 	// A burst that takes over 10 s to read is played in real time, so this agent runs alone and without the race detector.
 	c.binary = clustertest.BuildClientBinary(t)
 	path, pipe := c.joinPath("clip.ts"), c.joinPath("pipe")
-	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
+	_, err := videoforms.RunFFmpeg(t.Context(), append(strings.Fields(
 		"-f lavfi -i testsrc2=size=320x240:rate=2:duration=100 -vf noise=alls=50:allf=t -c:v libx264 -preset ultrafast -qp 0"), path)...)
 	require.NoError(t, err)
 	clip, err := os.ReadFile(path)
@@ -42,7 +42,7 @@ func TestTimeInWhichAReloadDisabledAudioIsNotLost(t *testing.T) {
 	t.Parallel()
 	c := addCamera(t, startCluster(t))
 	v := &twoCameraVehicle{front: c, clip: c.joinPath("clip.ts")}
-	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
+	_, err := videoforms.RunFFmpeg(t.Context(), append(strings.Fields(
 		"-f lavfi -i testsrc2=size=64x64:duration=2 -f lavfi -i sine=duration=2 -c:v libx264 -c:a aac"), v.clip)...)
 	require.NoError(t, err)
 	v.writeFile(frontEntry)
@@ -68,7 +68,7 @@ func TestSilenceOfASourceThatAReloadReplacesIsNoPause(t *testing.T) {
 	t.Parallel()
 	c := addCamera(t, startCluster(t))
 	v := &twoCameraVehicle{front: c, clip: c.joinPath("clip.ts")}
-	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields("-f lavfi -i testsrc2=size=64x64:duration=2 -c:v libx264"), v.clip)...)
+	_, err := videoforms.RunFFmpeg(t.Context(), append(strings.Fields("-f lavfi -i testsrc2=size=64x64:duration=2 -c:v libx264"), v.clip)...)
 	require.NoError(t, err)
 	require.NoError(t, syscall.Mkfifo(c.joinPath("pipe"), 0o600))
 	v.writeFile(frontEntry)

@@ -18,13 +18,13 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 // encodeTransportStream returns small pictures at 10 a second, with a keyframe each second.
 func encodeTransportStream(t *testing.T, duration time.Duration) []byte {
 	path := filepath.Join(t.TempDir(), "clip.ts")
-	_, err := h264forms.RunFFmpeg(t.Context(), "-f", "lavfi", "-i", "testsrc2=size=64x64:rate=10:duration="+duration.String(),
+	_, err := videoforms.RunFFmpeg(t.Context(), "-f", "lavfi", "-i", "testsrc2=size=64x64:rate=10:duration="+duration.String(),
 		"-c:v", "libx264", "-bf", "0", "-g", "10", path)
 	require.NoError(t, err)
 	data, err := os.ReadFile(path)

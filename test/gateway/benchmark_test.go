@@ -31,7 +31,7 @@ import (
 	"example.com/fieldcam/internal/sim/demo"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/wait"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 var (
@@ -52,7 +52,7 @@ const (
 // BenchmarkGateway measures one gateway with cameras of 1.5 Mbit/s, of which a fifth are watched, and then kills it.
 // Run it with -benchtime 1x. The nodes write about 10 GB to TMPDIR.
 func BenchmarkGateway(b *testing.B) {
-	video, err := h264forms.RunFFmpeg(b.Context(), strings.Fields("-f lavfi -i testsrc2=size=1280x720:rate=30,noise=alls=12:allf=t -t 4 -c:v libx264 "+
+	video, err := videoforms.RunFFmpeg(b.Context(), strings.Fields("-f lavfi -i testsrc2=size=1280x720:rate=30,noise=alls=12:allf=t -t 4 -c:v libx264 "+
 		"-preset veryfast -profile:v baseline -pix_fmt yuv420p -b:v 1500k -maxrate 1500k -bufsize 1000k -x264-params keyint=60:scenecut=0:aud=1 -f h264 -")...)
 	require.NoError(b, err)
 	for _, protocol := range []string{"rtsp", "rtmps", "srt"} {

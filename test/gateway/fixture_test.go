@@ -30,7 +30,7 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 	"example.com/fieldcam/internal/wait"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 const (
@@ -54,7 +54,7 @@ func newFixtureWithOptions(t testing.TB, options localcluster.Options) *fixture 
 	cluster, directory := clustertest.Start(t, options), t.TempDir()
 	return &fixture{cluster, t, cluster.Client(), client.NewTimeRange(time.Now(), time.Now().Add(time.Hour)), sync.OnceValues(func() (string, error) {
 		path := filepath.Join(directory, "clip.mp4")
-		_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
+		_, err := videoforms.RunFFmpeg(t.Context(), append(strings.Fields(
 			"-f lavfi -i testsrc2=size=320x180:rate=15 -f lavfi -i sine -t 4 -c:v libx264 -preset ultrafast -g 15 -pix_fmt yuv420p -c:a aac"), path)...)
 		return path, err
 	})}
@@ -124,7 +124,7 @@ func (f *fixture) runEncoder(ctx context.Context, location *url.URL) error {
 	if location.Scheme == "srt" {
 		format = "mpegts"
 	}
-	_, err = h264forms.RunFFmpeg(ctx, "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", format, location.String())
+	_, err = videoforms.RunFFmpeg(ctx, "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", format, location.String())
 	return err
 }
 
@@ -240,7 +240,7 @@ func (f *fixture) verifyExport(camera client.CameraKey) (pictureCount int) {
 	require.NoError(t, os.CopyFS(directory, archive))
 	for _, file := range archive.File {
 		if filepath.Ext(file.Name) == ".mp4" {
-			pictures, err := h264forms.DecodePictures(t.Context(), filepath.Join(directory, file.Name))
+			pictures, err := videoforms.DecodePictures(t.Context(), filepath.Join(directory, file.Name))
 			require.NoError(t, err, "%s of %s", file.Name, camera.Name)
 			pictureCount += len(pictures.Hashes)
 		}

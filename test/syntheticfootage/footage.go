@@ -20,7 +20,7 @@ import (
 	"example.com/fieldcam/internal/media/video"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/store"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 const (
@@ -37,7 +37,7 @@ const (
 func WriteFootage(ctx context.Context, cluster *localcluster.Cluster, minuteCount int) (media.TimeRange, error) {
 	end := media.NewTimestamp(time.Now().Add(-time.Minute))
 	period := media.TimeRange{Start: end.Add(-time.Duration(minuteCount) * time.Minute), End: end}
-	clip, err := h264forms.RunFFmpeg(ctx, strings.Fields("-f lavfi -i color=gray:size=64x36 -frames:v 1 -c:v libx264 -bf 0 -bsf:v filter_units=remove_types=6 -f h264 -")...)
+	clip, err := videoforms.RunFFmpeg(ctx, strings.Fields("-f lavfi -i color=gray:size=64x36 -frames:v 1 -c:v libx264 -bf 0 -bsf:v filter_units=remove_types=6 -f h264 -")...)
 	if err != nil {
 		return period, err
 	}

@@ -23,7 +23,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/nal"
 	"example.com/fieldcam/internal/media/video"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 // audioClipOptions give 2 s of video with B-frames, and 1.5 s of audio that starts 0.3 s later.
@@ -72,7 +72,7 @@ func TestAudioOfAFileIsUnchangedAndSynchronized(t *testing.T) {
 			require.Len(t, listPayloads(frames, media.TrackVideo), 50)
 			data := checkAudio(t, frames, test.codec)
 			if !strings.HasSuffix(path, ".ts") { // There, ffmpeg's packets include their framing.
-				expected, err := h264forms.RunFFmpeg(t.Context(), "-i", path, "-map", "0:a", "-c", "copy", "-f", "data", "-")
+				expected, err := videoforms.RunFFmpeg(t.Context(), "-i", path, "-map", "0:a", "-c", "copy", "-f", "data", "-")
 				require.NoError(t, err)
 				assert.Equal(t, sha256.Sum256(expected), sha256.Sum256(data))
 			}
@@ -115,7 +115,7 @@ func TestRotationOfAnMP4FileIsKept(t *testing.T) {
 	upright, _ := encodeClip(t, "clip.mp4", "-c:v libx264 -s 64x32")
 	for _, degrees := range []int{90, 180, 270} {
 		path := filepath.Join(t.TempDir(), "rotated.mp4")
-		_, err := h264forms.RunFFmpeg(t.Context(), "-i", upright, "-c", "copy", "-metadata:s:v", fmt.Sprint("rotate=", degrees), path)
+		_, err := videoforms.RunFFmpeg(t.Context(), "-i", upright, "-c", "copy", "-metadata:s:v", fmt.Sprint("rotate=", degrees), path)
 		require.NoError(t, err)
 		var byteStream []byte
 		for _, frame := range readClipFrames(t, path) {
@@ -124,9 +124,9 @@ func TestRotationOfAnMP4FileIsKept(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, os.WriteFile(path+".h264", byteStream, 0o600))
-		expected, err := h264forms.DecodePictures(t.Context(), path)
+		expected, err := videoforms.DecodePictures(t.Context(), path)
 		require.NoError(t, err)
-		actual, err := h264forms.DecodePictures(t.Context(), path+".h264")
+		actual, err := videoforms.DecodePictures(t.Context(), path+".h264")
 		require.NoError(t, err)
 		assert.Equal(t, expected.Hashes, actual.Hashes, "%d degrees", degrees)
 	}

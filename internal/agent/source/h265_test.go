@@ -17,12 +17,12 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/nal"
 	"example.com/fieldcam/internal/media/video"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 // buildH265ClipOptions gives 50 pictures in GOPs of 10.
 func buildH265ClipOptions(parameters string) string {
-	return "-vf loop=4:10,setpts=N/25/TB " + h264forms.BuildH265Options("keyint=10:min-keyint=10:"+parameters)
+	return "-vf loop=4:10,setpts=N/25/TB " + videoforms.BuildH265Options("keyint=10:min-keyint=10:"+parameters)
 }
 
 func listTimedPayloads(frames []*timedFrame) (payloads [][]byte) {
@@ -77,7 +77,7 @@ func TestRTPGivesH265TheDecodeTimesOfItsEncoder(t *testing.T) {
 }
 
 func TestStepOfH265RTPTimestampsIsRemoved(t *testing.T) {
-	_, clip := encodeClip(t, "clip.ts", "-vf loop=9:10,setpts=N/25/TB "+h264forms.BuildH265Options("bframes=0"))
+	_, clip := encodeClip(t, "clip.ts", "-vf loop=9:10,setpts=N/25/TB "+videoforms.BuildH265Options("bframes=0"))
 	for _, step := range []time.Duration{-800 * time.Millisecond, -100 * time.Millisecond, 800 * time.Millisecond} {
 		checkRTPTimestampStepIsRemoved(t, demuxFrames(t, clip), step)
 	}
@@ -233,7 +233,7 @@ func FuzzH265VideoTags(f *testing.F) {
 }
 
 func TestH265WithIntraRefreshIsRecordedAndReported(t *testing.T) {
-	_, clip := encodeClip(t, "clip.ts", "-vf loop=12:10,setpts=N/2/TB -r 2 "+h264forms.BuildH265Options("intra-refresh=1:ref=1"))
+	_, clip := encodeClip(t, "clip.ts", "-vf loop=12:10,setpts=N/2/TB -r 2 "+videoforms.BuildH265Options("intra-refresh=1:ref=1"))
 	var frames []*timedFrame
 	s := newTestStream(&frames)
 	errorsByFrameCount := map[int]error{}
@@ -246,7 +246,7 @@ func TestH265WithIntraRefreshIsRecordedAndReported(t *testing.T) {
 // checkHiddenLossInH265KeyframeIsMarked removes 16 datagrams from within the second keyframe.
 func checkHiddenLossInH265KeyframeIsMarked(t *testing.T, parameters string) {
 	_, clip := encodeClip(t, "clip.ts", "-vf trim=end_frame=1,scale=320:240,noise=alls=60,loop=19:1,setpts=N/25/TB "+
-		h264forms.BuildH265Options("keyint=10:min-keyint=10:qp=22:"+parameters))
+		videoforms.BuildH265Options("keyint=10:min-keyint=10:qp=22:"+parameters))
 	start := (bytes.LastIndex(clip, []byte("\x00\x00\x01\x40\x01"))/tsPacketSize + 7) * tsPacketSize
 	require.Greater(t, len(demuxFrames(t, clip)[10].Payload), 20*7*tsPacketSize)
 	received := demuxUnnumbered(t, slices.Concat(clip[:start], clip[start+16*7*tsPacketSize:]))
@@ -263,7 +263,7 @@ func TestHiddenLossWithinAnH265PictureWithEntryPointsIsMarked(t *testing.T) {
 func TestH265PicturesThatTheContinuityCounterHidesAreMarked(t *testing.T) {
 	t.Parallel()
 	for _, parameters := range []string{"bframes=0:open-gop=0", "bframes=0", "bframes=3"} {
-		_, clip := encodeClip(t, "clip.ts", "-vf noise=alls=20:allf=t,loop=9:10,setpts=N/25/TB "+h264forms.BuildH265Options("qp=32:"+parameters))
+		_, clip := encodeClip(t, "clip.ts", "-vf noise=alls=20:allf=t,loop=9:10,setpts=N/25/TB "+videoforms.BuildH265Options("qp=32:"+parameters))
 		original, packets := demuxFrames(t, clip), listVideoPackets(clip)
 		require.Less(t, len(original[0].Payload), 15*tsPacketSize)
 		for start := len(packets) * 2 / 5; start < len(packets)*3/5; start++ {

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 )
 
 var errEnoughFrames = errors.New("the test has enough frames")
@@ -47,7 +47,7 @@ func collectFrames(t *testing.T, config Config, limit int) (frames []Frame, log 
 func encodeClip(t testing.TB, name, options string) (string, []byte) {
 	path := filepath.Join(t.TempDir(), name)
 	arguments := strings.Fields("-f lavfi -i testsrc2=size=64x64:rate=25:duration=0.4 " + options)
-	_, err := h264forms.RunFFmpeg(t.Context(), append(arguments, path)...)
+	_, err := videoforms.RunFFmpeg(t.Context(), append(arguments, path)...)
 	require.NoError(t, err)
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -154,7 +154,7 @@ func FuzzReadMP4(f *testing.F) {
 		_, clip := encodeClip(f, "clip.mp4", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16 -movflags "+flags)
 		f.Add(clip)
 	}
-	_, clip := encodeClip(f, "clip.mp4", h264forms.BuildH265Options("bframes=2"))
+	_, clip := encodeClip(f, "clip.mp4", videoforms.BuildH265Options("bframes=2"))
 	f.Add(clip)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzReader(t, func(ctx context.Context, s *stream) error {
@@ -167,7 +167,7 @@ func FuzzReadMPEGTS(f *testing.F) {
 	_, clip := encodeClip(f, "clip.ts", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16")
 	f.Add(clip)
 	for _, name := range []string{"clip.ts", "clip.h265"} {
-		_, clip = encodeClip(f, name, h264forms.BuildH265Options("bframes=2:keyint=4:min-keyint=4:qp=50"))
+		_, clip = encodeClip(f, name, videoforms.BuildH265Options("bframes=2:keyint=4:min-keyint=4:qp=50"))
 		f.Add(clip)
 	}
 	_, clip = encodeClip(f, "clip.h264", "-c:v libx264 -s 16x16")

@@ -24,7 +24,7 @@ import (
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/s3server"
-	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/agent/videoforms"
 	"example.com/fieldcam/test/syntheticfootage"
 )
 
@@ -208,7 +208,7 @@ func (f *fixture) startFleet(ctx context.Context) (err error) {
 // generateForms returns the path of each H.264 form's clip, by name.
 func (f *fixture) generateForms(ctx context.Context) (paths map[string]string, err error) {
 	paths = map[string]string{}
-	for _, form := range h264forms.Forms {
+	for _, form := range videoforms.H264Forms {
 		if paths[form.Name], err = form.Generate(ctx, f.directory); err != nil {
 			return nil, err
 		}

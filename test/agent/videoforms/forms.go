@@ -1,5 +1,5 @@
-// Package h264forms makes, with ffmpeg, a short clip in each form in which real encoders send H.264 and H.265.
-package h264forms
+// Package videoforms makes, with ffmpeg, a short clip in each form in which real encoders send H.264 and H.265.
+package videoforms
 
 import (
 	"bytes"
@@ -36,8 +36,8 @@ func newForm(name, extension string, parts ...string) Form {
 	return Form{Name: name, Extension: extension, Width: 320, Height: 180, parts: parts}
 }
 
-// Forms lists the forms of H.264.
-var Forms = []Form{
+// H264Forms lists the forms of H.264.
+var H264Forms = []Form{
 	newForm("baseline", ".mp4", "-profile:v baseline"),
 	newForm("main", ".ts", "-profile:v main"),
 	newForm("high-b-frames", ".mp4", "-profile:v high -bf 3 -x264-params b-adapt=0:b-pyramid=normal"),
@@ -62,7 +62,7 @@ var Forms = []Form{
 
 // Find returns the form with the given name. It panics if there is none.
 func Find(name string) Form {
-	for _, form := range slices.Concat(Forms, H265Forms) {
+	for _, form := range slices.Concat(H264Forms, H265Forms) {
 		if form.Name == name {
 			return form
 		}

@@ -1,4 +1,4 @@
-package h264forms
+package videoforms
 
 // BuildH265Options returns ffmpeg's options for libx265 with further x265 parameters. Unless those say otherwise, there is a
 // CRA picture every 15 frames, and no B-frame.

@@ -1,4 +1,4 @@
-package h264forms
+package videoforms
 
 import (
 	"bytes"
