@@ -1871,6 +1871,7 @@ components:
             - archive_comparison_overdue
             - no_index_node
             - modem_budget
+            - gateway_down
             - link_cut
           type: string
         message:

@@ -33,7 +33,7 @@ var alarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
-	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmLinkCut,
+	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmGatewayDown, client.AlarmLinkCut,
 }
 
 type alarmList []client.Alarm
@@ -57,7 +57,7 @@ func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 
 // listAlarms returns the alarms for a user with grant.
 func (s *Server) listAlarms(state *clusterState, grant auth.Grant) []client.Alarm {
-	alarms := s.computeAlarms(grant.Role, state, s.Recording.ListRetention())
+	alarms := append(s.computeAlarms(grant.Role, state, s.Recording.ListRetention()), s.listGatewayAlarms(grant.Role)...)
 	return append(append(alarms, s.listShortageAlarms(state, grant.Role)...), s.listBudgetAlarms(state.overview, grant)...)
 }
 

@@ -84,7 +84,7 @@ func (g *gateway) applyAssignment(received client.GatewayAssignment, isCurrent b
 	g.mutex.Lock()
 	for id, camera := range next.byID {
 		if camera.URL != "" {
-			g.findOrStartWorker(id)
+			g.findOrStartWorker(id, true)
 		}
 	}
 	g.mutex.Unlock()
@@ -114,7 +114,7 @@ func (g *gateway) resumeBacklogs(current *assignment) {
 		_, isAssigned := current.byID[id]
 		if _, _, byteCount := spool.ReadBacklog(vfs.Default, g.getSpoolDirectory(id)); byteCount > 0 || !isAssigned {
 			g.mutex.Lock()
-			g.findOrStartWorker(id)
+			g.findOrStartWorker(id, true)
 			g.mutex.Unlock()
 		}
 	}

@@ -111,6 +111,6 @@ func (w *worker) finishClaim(err error) {
 // loseCapture ends the source, and asks at once to upload what remains.
 func (w *worker) loseCapture(cause error) {
 	w.stopCapture(cause)
-	w.lostAssignment = w.gateway.assignment.Load()
+	w.lostAt = time.Now()
 	w.claimer.requestClaim()
 }

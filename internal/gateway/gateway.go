@@ -43,7 +43,7 @@ type gateway struct {
 
 	assignment atomic.Pointer[assignment]
 	// outdated is the latest assignment that a refused claim has shown to be out of date.
-	outdated atomic.Pointer[assignment]
+	outdated   atomic.Pointer[assignment]
 	reporter   reporter
 	isStopping atomic.Bool
 

@@ -124,7 +124,7 @@ func (g *gateway) sendReport(ctx context.Context, needsCurrentState bool, unsave
 	received, err := g.cluster.ReportGateway(ctx, report)
 	switch {
 	case err == nil:
-		g.reporter.answeredAt.Store(new(time.Now()))
+		defer g.reporter.answeredAt.Store(new(time.Now()))
 	case apierror.HasCode(err, apierror.Unauthenticated): // It goes on asking, because the merge after a restore may bring it back.
 		err = fmt.Errorf("%w; %w", err, ErrNotEnrolled)
 	default:

@@ -46,7 +46,7 @@ func (s *session) GetCamera() media.CameraID { return s.camera.ID }
 func (s *session) Run(ctx context.Context, input *source.Input) error {
 	g, c := s.gateway, s.capture
 	g.mutex.Lock()
-	w := g.findOrStartWorker(s.camera.ID)
+	w := g.findOrStartWorker(s.camera.ID, false)
 	w.sessionCount++
 	g.mutex.Unlock()
 	defer func() {

@@ -58,7 +58,9 @@ func (g *gateway) startSRT(servers *serverGroup) error {
 
 // sharePortWithinUser has the kernel give each caller's packets to one of the port's listeners.
 func sharePortWithinUser(network, address string, socket syscall.RawConn) (err error) {
-	controlError := socket.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	controlError := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	})
 	return errors.Join(controlError, err, source.ForbidSharedPort(network, address, socket))
 }
 

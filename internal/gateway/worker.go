@@ -35,13 +35,15 @@ type worker struct {
 	camera  *agent.HostedCamera // nil while the spool is closed
 	current *capture            // nil while there is no source
 	claimer claimer
+	// isClean says that the spool need not be opened until there is a source.
+	isClean bool
 	// streamKey, secretDigest and delay are what camera was last configured with.
 	streamKey    wire.StreamKey
 	secretDigest wire.PublicKey
 	delay        media.SourceDelay
-	// lostAssignment is the one under which another gateway took the pulled camera.
-	lostAssignment *assignment
-	failureLog     rate.Sometimes
+	// lostAt is when the cluster last refused a claim for the source.
+	lostAt     time.Time
+	failureLog rate.Sometimes
 }
 
 // workerSummary describes one worker, or the sum of all.
@@ -52,13 +54,13 @@ type workerSummary struct {
 	isHandingOver bool
 }
 
-// findOrStartWorker needs g.mutex.
-func (g *gateway) findOrStartWorker(id media.CameraID) *worker {
+// findOrStartWorker needs g.mutex. A new worker opens the spool only for a source, unless mayHaveBacklog is set.
+func (g *gateway) findOrStartWorker(id media.CameraID, mayHaveBacklog bool) *worker {
 	w := g.workers[id]
 	if w == nil {
 		w = &worker{
 			gateway: g, id: id, logger: g.logger.With("camera_id", id), captures: make(chan *capture), wakeUp: make(chan struct{}, 1),
-			claimer: newClaimer(), failureLog: rate.Sometimes{Interval: time.Minute},
+			claimer: newClaimer(), isClean: !mayHaveBacklog, failureLog: rate.Sometimes{Interval: time.Minute},
 		}
 		w.summary.Store(&workerSummary{})
 		g.workers[id] = w
@@ -113,7 +115,7 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	assigned := latest.byID[w.id]
 	assigned.URL = w.getPullURL(latest)
 	w.followPullURL(assigned)
-	if w.current == nil && w.openCamera(assigned.secretDigest) != nil {
+	if w.camera == nil && (w.isClean || w.openCamera(assigned.secretDigest) != nil) {
 		return w.tryToEnd()
 	}
 	status, err := w.camera.GetStatus()
@@ -142,7 +144,9 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 
 // getPullURL returns "" if this gateway should not pull the camera.
 func (w *worker) getPullURL(latest *assignment) string {
-	if latest == w.lostAssignment || w.gateway.isStopping.Load() && !latest.hasPeers {
+	answeredAt := w.gateway.reporter.answeredAt.Load()
+	isOlderThanLoss := !w.lostAt.IsZero() && (answeredAt == nil || answeredAt.Sub(w.lostAt) < reportTimeout)
+	if isOlderThanLoss || w.gateway.isStopping.Load() && !latest.hasPeers {
 		return ""
 	}
 	return latest.byID[w.id].URL
@@ -175,7 +179,7 @@ func (w *worker) tryToEnd() bool {
 	w.summary.Store(&workerSummary{})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if w.sessionCount > 0 || w.getPullURL(g.assignment.Load()) != "" {
+	if w.sessionCount > 0 || g.assignment.Load().byID[w.id].URL != "" {
 		return false
 	}
 	delete(g.workers, w.id)
@@ -255,6 +259,7 @@ func (w *worker) closeCamera() {
 	w.claimer.cancelClaim()
 	status, _ := w.camera.GetStatus() // After a failure, IsFinished is false.
 	err := w.camera.Close()
+	w.isClean = status.IsFinished
 	if _, isAssigned := w.gateway.assignment.Load().byID[w.id]; err == nil && status.IsFinished && !isAssigned {
 		err = os.RemoveAll(w.gateway.getSpoolDirectory(w.id))
 	}

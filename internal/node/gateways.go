@@ -19,5 +19,6 @@ func (n *node) buildGateways() *registry.Service {
 	})
 	n.addCleanup(gateways.Close)
 	n.addComponent("gateway revocations", gateways.Run)
+	n.addComponent("gateway outages", gateways.WatchOutages)
 	return gateways
 }

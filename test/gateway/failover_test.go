@@ -64,10 +64,7 @@ func TestCamerasSurviveTheDeathOfANodeAndOfAGateway(t *testing.T) {
 
 	require.NoError(t, first.Start(t.Context()))
 	for _, camera := range cameras {
-		waitUntil(t, camera.Name+" has the outage's footage", func() bool {
-			timeline, err := f.admin.GetTimeline(t.Context(), camera.ID, outage)
-			return err == nil && len(timeline.Ranges) == 1 && timeline.Ranges[0].State == "saved"
-		})
+		f.waitUntilSaved(camera, outage)
 	}
 	waitUntil(t, "the gateway's spools are empty", func() bool {
 		gateways, err := f.admin.ListGateways(t.Context())
@@ -114,9 +111,6 @@ func TestStoppingGatewayHandsOverItsPulledCamerasWithoutAGap(t *testing.T) {
 	f.waitForHolder(camera, second)
 	handOver := client.NewTimeRange(start, time.Now())
 	require.NoError(t, first.Start(t.Context())) // On a busy host it may have stopped before its last frames were acknowledged.
-	waitUntil(t, "the hand-over is saved", func() bool {
-		timeline, err := f.admin.GetTimeline(t.Context(), camera.ID, handOver)
-		return err == nil && len(timeline.Ranges) == 1 && timeline.Ranges[0].State == "saved"
-	})
+	f.waitUntilSaved(camera, handOver)
 	assert.Positive(t, f.verifyExport(camera))
 }

@@ -258,3 +258,8 @@ func (f *fixture) runCommand(input string, arguments ...string) (output string, 
 	text, err := command.CombinedOutput()
 	return string(text), err
 }
+
+func countInLog(gateway *localcluster.Gateway, text string) int {
+	log, _ := os.ReadFile(gateway.LogFile) // It is absent until the first start.
+	return strings.Count(string(log), text)
+}

@@ -1,7 +1,7 @@
 // Package registry is the nodes' side of gateways: their enrolment and revocation, their presence, and the cameras that each serves.
 //
-// It imports client, control, fleet, index, rpc, record, media and wire. A Service is safe for concurrent use. Run owns the
-// goroutine that completes revocations.
+// It imports client, control, fleet, index, rpc, record, media and wire. A Service is safe for concurrent use. Run and WatchOutages each
+// need a goroutine.
 package registry
 
 import (
@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -80,6 +81,7 @@ type Service struct {
 	config   Config
 	table    *control.Table[Gateway]
 	presence presenceTable
+	outages  atomic.Pointer[[]string]
 	// removals wakes Run.
 	removals chan struct{}
 }
