@@ -173,13 +173,13 @@ func (w *worker) notePullResult(c *capture) {
 	}
 }
 
-// tryToEnd removes a worker whose spool is closed, unless a source is about to need it.
+// tryToEnd removes a worker whose spool is closed, unless that may have a backlog, or a source is about to need it.
 func (w *worker) tryToEnd() bool {
 	g := w.gateway
 	w.summary.Store(&workerSummary{})
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if w.sessionCount > 0 || g.assignment.Load().byID[w.id].URL != "" {
+	if !w.isClean || w.sessionCount > 0 || g.assignment.Load().byID[w.id].URL != "" {
 		return false
 	}
 	delete(g.workers, w.id)
