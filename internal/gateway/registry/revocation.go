@@ -2,7 +2,6 @@ package registry
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -28,17 +27,18 @@ func (s *Service) RevokeGateway(ctx context.Context, name string) (pending []med
 	if _, err := s.config.Store.Commit(ctx, schema.DeleteOp(row.Name)); err != nil {
 		return nil, err
 	}
-	if err := s.withdrawRemovedGateways(control.WithOutbox(ctx, nil)); err != nil {
+	ctx = control.WithOutbox(ctx, nil)
+	if err := s.withdrawRemovedGateways(ctx); err != nil {
 		return nil, err
 	}
-	// The gateway may have held any of these in the epoch that has not ended.
+	// The gateway may have held any of these in a configuration that another edit has not yet ended. An edit waits for that.
+	var unended []media.CameraID
 	for _, camera := range s.config.Fleet.ListGatewayCameras() {
-		if owned, exists := s.config.Ownership.Lookup(camera.ID); exists && len(owned.Unsealed) > 0 {
-			pending = append(pending, camera.ID)
+		if owned, exists := s.config.Ownership.Lookup(camera.ID); exists && owned.HasUnendedConfigurations() {
+			unended = append(unended, camera.ID)
 		}
 	}
-	slices.Sort(pending)
-	return pending, nil
+	return s.config.Ownership.WithdrawGateway(ctx, row.Value.ID, unended)
 }
 
 // listOrphanedDelegations returns the cameras whose records name each gateway that has no row.
