@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"strings"
 )
 
@@ -18,5 +17,5 @@ func (c *Client) listVideoCodecs() (names []string) {
 
 // formatReplayType returns the Accept header of a replay.
 func (c *Client) formatReplayType() string {
-	return fmt.Sprintf("application/vnd.fieldcam.replay.v1; codecs=%q", strings.Join(c.listVideoCodecs(), ","))
+	return "application/vnd.fieldcam.replay.v1; codecs=" + strings.Join(append([]string{CodecH264.String()}, c.listVideoCodecs()...), "+")
 }

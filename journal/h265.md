@@ -80,4 +80,5 @@ A decoder derives a CRA picture's order count from the pictures before it, so af
   the position is before the first keyframe's presentation. The same held for open GOPs of H.264.
 - GStreamer 1.28's `eflvmux` writes invalid tags for H.265 unless its track mode is set. One of the two valid modes is multitrack, which the agent skipped without a word.
 - The first replay negotiation was a query parameter, which nodes of earlier releases refuse. It is a parameter of the `Accept` header.
+  With quotes, that header needed a CORS preflight, which broke replay from any node but the page's own. The names are joined with `+`.
 - "Half the bitrate" holds for only one of three clips with these encoders. See the figures in docs/performance.md.

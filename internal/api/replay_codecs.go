@@ -17,9 +17,10 @@ const (
 	lastPictureDuration = time.Second
 )
 
-// readVideoCodecs reads the parameter codecs of the Accept header.
+// readVideoCodecs reads the parameter codecs of the Accept header. A browser separates the names with "+", because
+// a comma needs quotes, with which the header is not safelisted for requests to another node.
 func (c *call) readVideoCodecs() media.VideoCodecSet {
-	return media.ParseVideoCodecSet(strings.FieldsFunc(c.readAcceptParameter("codecs"), func(r rune) bool { return r == ',' || r == ' ' }))
+	return media.ParseVideoCodecSet(strings.FieldsFunc(c.readAcceptParameter("codecs"), func(r rune) bool { return strings.ContainsRune("+, ", r) }))
 }
 
 // withholdVideo replaces the pictures of items whose codec is not in codecs with gaps within period.

@@ -32,7 +32,7 @@ export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toStri
  * @param {string[]} [codecs]
  */
 export function requestReplay(cameraId, query, signal, codecs = DECODABLE_CODECS) {
-  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs="${codecs}"`;
+  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs=${codecs.join("+")}`; // Quotes would need a CORS preflight.
   return sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal, { accept });
 }
 
