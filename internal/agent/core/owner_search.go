@@ -93,10 +93,9 @@ func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool
 		switch step := p.ownerSearch.advance(now, c.owner.nodeCount); {
 		case step == searchFailed:
 			continue
-		case step == queryCurrentPort:
-		case slices.Contains(c.listAddresses(true), c.owner.address):
+		case (step == queryNewPort || p.anchor.address != c.owner.address) && slices.Contains(c.listAddresses(true), c.owner.address):
 			port = c.openPort(now, index, c.owner.address, nil)
-		default:
+		case step == queryNewPort:
 			port = c.sender.AllocatePort(id)
 		}
 		return c.routeFromPort(now, index, port, wire.AppendOwnerQuery(buffer[:0], c.key.Camera, c.session.ID(), id)), true
