@@ -70,6 +70,7 @@ func New(config Config) *Service {
 	})
 	s.stopWatch = config.Control.Watch(record.KeyPrefix, s.applyUpdate)
 	config.Mesh.OnNodeChange(func(mesh.PeerState) { s.invalidateView() })
+	config.Mesh.OnLatenessChange(s.invalidateView)
 	config.Mesh.OnLinkChange(func(mesh.PeerState) { s.invalidateView() })
 	for _, kind := range coordinator.MessageKinds {
 		config.Mesh.Handle(kind, s.queueMessage)
@@ -138,8 +139,7 @@ func (s *Service) runStep(step func(now media.Instant)) {
 func (s *Service) runTick() (nextTickAt media.Instant) {
 	health, reports := s.config.Health(), takeQueued(&s.reportMutex, &s.reports)
 	s.runStep(func(now media.Instant) {
-		// The mesh calls no observer for a late peer. The coordinator ticks at least once before the suspicion.
-		if s.isViewStale.Swap(false) || s.coordinator.View().HasOtherLateNodes(s.config.Mesh.Peers()) || health != s.health || now.Sub(s.observedAt) > observationInterval {
+		if s.isViewStale.Swap(false) || health != s.health || now.Sub(s.observedAt) > observationInterval {
 			s.health, s.observedAt = health, now
 			s.coordinator.ApplyObservation(now, placement.Observation{
 				Nodes: s.nodes.List(), Peers: s.config.Mesh.ListNodeStates(), Links: s.config.Mesh.Links(), Health: health,

@@ -73,8 +73,9 @@ type Mesh struct {
 	stalls        stallMeter
 	reportSender  reportSender
 
-	mutex     sync.Mutex // A leaf lock.
-	observers [scopeCount][]func(PeerState)
+	mutex             sync.Mutex // A leaf lock.
+	observers         [scopeCount][]func(PeerState)
+	latenessObservers []func()
 }
 
 // New returns a Mesh with no peers.

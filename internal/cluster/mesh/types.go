@@ -66,7 +66,7 @@ type PeerState struct {
 	IsClosed bool
 	// IsReported is set if the state comes from the voters.
 	IsReported bool
-	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Observers get no call for it.
+	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Only OnLatenessChange reports it.
 	IsLate bool
 	// WentSilent is set if the peer became unreachable while its connections were open. Observers get no call for it.
 	WentSilent bool

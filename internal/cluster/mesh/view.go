@@ -105,11 +105,12 @@ func (m *Mesh) publishView() {
 	next := m.buildView()
 	previous := m.view.Swap(next)
 	m.mutex.Lock()
-	observers := m.observers
+	observers, latenessObservers := m.observers, m.latenessObservers
 	m.mutex.Unlock()
 	for s := range scopeCount {
 		notifyObservers(observers[s], previous.states[s], next.states[s])
 	}
+	notifyLatenessObservers(latenessObservers, previous.states[scopePeers], next.states[scopePeers])
 }
 
 func (m *Mesh) recordReachability(p *peer, next PeerState) {

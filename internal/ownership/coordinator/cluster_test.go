@@ -41,7 +41,7 @@ type testCluster struct {
 
 type testNode struct {
 	*Coordinator
-	health mesh.Health
+	domain string
 	update Update
 	// isStopped is set for a node that takes no input.
 	isStopped bool
@@ -69,10 +69,10 @@ func (c *testCluster) isConnected(a, b *testNode) bool {
 
 func (c *testCluster) observeNodes() {
 	for _, n := range c.nodes {
-		observation := placement.Observation{Health: n.health}
+		observation := placement.Observation{}
 		for _, peer := range c.nodes {
-			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node})
-			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer), Health: peer.health}
+			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node, FailureDomain: peer.domain})
+			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer)}
 			state.IsLate, state.WentSilent = c.lateLinks[link{peer.self.Node, n.self.Node}], !state.Reachable
 			for _, other := range c.nodes {
 				if c.isConnected(peer, other) {

@@ -59,9 +59,6 @@ type Coordinator struct {
 	observedRevision control.Revision
 	hasViewChanged   bool
 
-	// pollsViewUntil is the time until which a proposal waits for a late owner, of which the mesh tells no observer.
-	pollsViewUntil media.Instant
-
 	proposals proposalQueue
 	outbox    outbox
 	pipeline
@@ -109,7 +106,7 @@ func (c *Coordinator) Tick(now media.Instant) {
 
 // NextTickAt returns the time of the next timeout, which is at most moveInterval after the last Tick.
 func (c *Coordinator) NextTickAt() media.Instant {
-	if c.hasViewChanged || !c.proposals.isEmpty() || c.now < c.pollsViewUntil {
+	if c.hasViewChanged || !c.proposals.isEmpty() {
 		return c.now
 	}
 	nextAt := min(c.nextMoveAt, c.index.nextScanAt)

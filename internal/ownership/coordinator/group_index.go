@@ -147,6 +147,8 @@ func (c *Coordinator) getMemberScanTime(current record.Configuration, own *place
 		return c.now
 	case aliveCount == 2 && current.Replica == c.self && c.mayStandbyMissOwner(current):
 		return c.now
+	case aliveCount == 3 && current.Replica == c.self && c.isLateWithItsDomain(current.Owner):
+		return c.now
 	case aliveCount == 2 && current.Owner == c.self:
 		return min(c.getReplacementTime(current), c.getDrainTime(current))
 	default:

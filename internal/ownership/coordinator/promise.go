@@ -76,7 +76,6 @@ func (c *Coordinator) receiveProposal(camera *cameraState, from mesh.Member, rec
 	if proposed > current.Epoch && received.Epoch == current.Epoch && current.HasMember(c.self) && from != c.self &&
 		current.Reserves(proposed) && current.Configuration.AtEpoch(proposed).Owner == from {
 		camera.received, camera.receivedUntil = received.Proposal, c.now.Add(proposalLifetime)
-		c.pollsViewUntil = camera.receivedUntil
 	}
 }
 
@@ -150,7 +149,8 @@ func (c *Coordinator) getTakeoverTime(camera *cameraState) media.Instant {
 	switch {
 	case !c.view.IsAlive(current.Standby):
 		return media.Never
-	case c.isLate(current.Owner) && camera.isWatched() && c.now < camera.ownerMissedUntil:
+	// A watched camera does not wait for the suspicion if a second sign confirms a late heartbeat.
+	case camera.isWatched() && (c.isLate(current.Owner) && c.now < camera.ownerMissedUntil || c.isLateWithItsDomain(current.Owner)):
 		return c.view.MajorityReachedAt().Add(partialPartitionDelay)
 	case !c.mayStandbyMissOwner(current.Configuration):
 		return media.Never

@@ -107,6 +107,21 @@ func TestLateOwnerIsReplacedOnlyOnTheAgentsWord(t *testing.T) {
 	}
 }
 
+func TestWatchedCameraLeavesAFailureDomainWhoseNodesAreAllLate(t *testing.T) {
+	for _, demand := range []media.Demand{0, media.DemandWatched} {
+		c := newTestCluster(t, 4)
+		c.demand, c.getNode(1).domain, c.getNode(4).domain = demand, "courthouse", "courthouse"
+		for _, late := range []mesh.NodeID{1, 4} {
+			c.runFor(roundTripDuration)
+			require.EqualValues(t, 1, c.getServing().Epoch)
+			c.lateLinks[link{late, 2}], c.lateLinks[link{late, 3}] = true, true
+			c.observeNodes()
+			c.runFor(roundTripDuration)
+		}
+		assert.Equal(t, demand == media.DemandWatched, c.getServing().Owner.Node == 2)
+	}
+}
+
 func TestHandOverToAMemberNeedsNoQuorum(t *testing.T) {
 	for _, test := range []struct{ requester, target, third mesh.NodeID }{{1, 2, 3}, {1, 3, 2}, {2, 2, 3}, {3, 3, 2}} {
 		c := newTestCluster(t, 3)

@@ -22,6 +22,10 @@ func (c *Coordinator) isLate(member mesh.Member) bool {
 	return c.view.IsAlive(member) && c.view.Node(member.Node).IsLate
 }
 
+func (c *Coordinator) isLateWithItsDomain(member mesh.Member) bool {
+	return c.isLate(member) && c.view.IsDomainLate(c.view.Node(member.Node))
+}
+
 // isReachable reports whether any process of the node id is reachable.
 func (c *Coordinator) isReachable(id mesh.NodeID) bool {
 	node := c.view.Node(id)

@@ -174,14 +174,6 @@ func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
 // IsHeardByPeer is mesh.IsHeardByPeer among the nodes of this subcluster.
 func (v *View) IsHeardByPeer(id mesh.NodeID) bool { return mesh.IsHeardByPeer(v.peers, id) }
 
-// HasOtherLateNodes reports whether peers, a result of mesh.Mesh.Peers, differs from the view in which nodes are late.
-func (v *View) HasOtherLateNodes(peers []mesh.PeerState) bool {
-	return slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
-		node := v.Node(peer.Member.Node)
-		return node != nil && node.IsLate != peer.IsLate
-	})
-}
-
 // IsComplete reports whether every node of the subcluster reaches every other.
 func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })

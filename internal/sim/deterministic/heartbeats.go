@@ -102,7 +102,7 @@ func (p *process) updatePeerStates() {
 	p.isViewStale = p.isViewStale || !slices.EqualFunc(p.links, previousLinks, mesh.PeerState.Equals)
 	for index := range p.sessions {
 		state := p.getNodeState(&p.sessions[index])
-		p.isViewStale = p.isViewStale || !state.Equals(p.nodeStates[index])
+		p.isViewStale = p.isViewStale || !state.Equals(p.nodeStates[index]) || state.IsLate != p.nodeStates[index].IsLate
 		p.nodeStates[index] = state
 	}
 	p.isPartitioned = mesh.DetectPartition(p.isPartitioned, p.permanentLinks)

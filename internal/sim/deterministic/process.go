@@ -19,7 +19,6 @@ import (
 const (
 	tickInterval       = 25 * time.Millisecond
 	ticksPerHeartbeat  = 2
-	ticksPerLateCheck  = 4
 	ticksPerHubTick    = 10
 	ticksPerCommit     = int(store.DefaultCommitInterval / tickInterval)
 	ticksPerViewUpdate = 200
@@ -164,8 +163,7 @@ func (p *process) runTick() {
 		p.hub.Tick(p.getNow())
 	}
 	p.sim.control.deliverWatch(p)
-	hasOtherLateNodes := p.tickCount%ticksPerLateCheck == 0 && p.coordinator.View().HasOtherLateNodes(p.nodeStates)
-	if p.isViewStale || hasOtherLateNodes || p.tickCount%ticksPerViewUpdate == 0 {
+	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
 		p.isViewStale = false
 		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.nodeStates), Links: p.links, Health: p.health}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
