@@ -84,6 +84,7 @@ func (c *controlStore) drawLatency() time.Duration {
 
 func (c *controlStore) startRequest(p *process, request *coordinator.Request) {
 	s := c.sim
+	s.activeAt = s.now
 	deadline := s.now.Add(requestTimeout)
 	respond := func(results []coordinator.Result, err error) {
 		s.scheduleAfter(c.drawLatency(), func() {

@@ -13,6 +13,9 @@ import (
 // recoveryTimeout exceeds the agent's longest wait after a refusal.
 const recoveryTimeout = 60 * time.Second
 
+// idleDuration exceeds the longest interval at which a member repeats a message.
+const idleDuration = 10 * time.Second
+
 // finishRun requires the cluster to recover unaided once the faults have ended: every camera is live,
 // and after capture stops, every frame is recorded. It then cuts the power and reads the disks.
 func (s *Simulation) finishRun() (Summary, error) {
@@ -26,6 +29,9 @@ func (s *Simulation) finishRun() (Summary, error) {
 		c.isCapturing = false
 	}
 	s.runUntil(recoveryTimeout, s.findBacklog)
+	if s.requiresIdleEnd {
+		s.runUntil(recoveryTimeout, s.findBackgroundWork)
+	}
 	for _, n := range s.nodes {
 		n.killProcess(true)
 	}
@@ -58,6 +64,29 @@ func (s *Simulation) findBacklog() error {
 		}
 		if unsealed := c.getRecord().Unsealed; len(unsealed) > 0 {
 			return fmt.Errorf("camera %d has unsealed epochs %v", c.id, unsealed)
+		}
+	}
+	return nil
+}
+
+// findBackgroundWork describes what keeps a cluster whose cameras capture nothing from its idle cost.
+func (s *Simulation) findBackgroundWork() error {
+	if s.now.Sub(s.activeAt) < idleDuration {
+		return fmt.Errorf("the last request or message of ownership or replication was at %v", s.activeAt.Sub(0))
+	}
+	for _, c := range s.cameras {
+		if current := c.getRecord(); current.HasUnendedConfigurations() || current.Configuration != c.serving {
+			return fmt.Errorf("camera %d has the record %v after %v, and %v serves", c.id, current.Configuration, current.Previous, c.serving)
+		}
+	}
+	for _, n := range s.filterNodes((*node).isRunning) {
+		if statistics := n.process.coordinator.Statistics(); statistics.TrackedCameras != statistics.MemberCameras {
+			return fmt.Errorf("node %d tracks %d cameras, and is a member of %d", n.info.ID, statistics.TrackedCameras, statistics.MemberCameras)
+		}
+		for _, sh := range n.process.shards.Shards() {
+			if usedBytes := sh.Statistics().Replication.MemoryBytes; usedBytes != 0 {
+				return fmt.Errorf("a shard of node %d holds %d bytes", n.info.ID, usedBytes)
+			}
 		}
 	}
 	return nil

@@ -54,6 +54,10 @@ func RunMemberSeed(seed uint64, trace io.Writer) (Summary, error) {
 		s.scheduleViewerAbsences()
 	}
 	s.runFor(max(s.scheduleFaultsFrom(kinds), faultPeriod))
+	for s.drawBool(0.1) { // The next faults meet what the last ones have left.
+		s.runFor(s.scheduleFaultsFrom(kinds))
+	}
+	s.requiresIdleEnd = s.drawBool(0.1)
 	return s.finishRun()
 }
 

@@ -12,6 +12,9 @@ import (
 // laneDelays holds the longest ordinary delay of each lane.
 var laneDelays = [mesh.LaneCount]time.Duration{time.Millisecond, 2 * time.Millisecond, 20 * time.Millisecond, 20 * time.Millisecond}
 
+// backgroundKinds are the messages that end once no camera sends frames and no record changes.
+var backgroundKinds = append([]mesh.Kind{mesh.KindReplication, mesh.KindUrgentReplication, mesh.KindBackfill}, coordinator.MessageKinds...)
+
 // link is one direction between two nodes. The fault fields count overlapping faults.
 type link struct {
 	lanes [mesh.LaneCount]lane
@@ -94,6 +97,9 @@ func (p *process) sendFromShard(to mesh.NodeID, kind mesh.Kind, parts ...[]byte)
 }
 
 func (p *process) sendMessage(to mesh.NodeID, kind mesh.Kind, data []byte, frames []carriedFrame) bool {
+	if slices.Contains(backgroundKinds, kind) {
+		p.sim.activeAt = p.sim.now
+	}
 	if slices.Contains(coordinator.MessageKinds, kind) && p.losesAnnouncements || p.sim.messageLosses > 0 && p.sim.drawBool(messageLossRatio) {
 		return true
 	}

@@ -70,6 +70,9 @@ type Simulation struct {
 	onCommitRequest func(*node)
 	// messageLosses counts the overlapping faults that drop mesh messages at random.
 	messageLosses int
+	// requiresIdleEnd makes finishRun wait until no background work is left. activeAt is the time of the last such work.
+	requiresIdleEnd bool
+	activeAt        media.Instant
 	// err is the first violation. It stops the run.
 	err error
 }
