@@ -15,7 +15,7 @@ import (
 )
 
 // Revoke revokes the keys of cameras. If err is nil, no frame that a camera sends afterward is
-// accepted, except for the cameras in pending: an epoch of theirs has two unreachable members. A
+// accepted, except for the cameras in pending: a configuration of theirs has two unreachable members. A
 // repeated call reports whether that is still so. After an error, some keys may be revoked.
 func (s *Service) Revoke(ctx context.Context, cameras []media.CameraID) (pending []media.CameraID, err error) {
 	now, _ := s.config.Mesh.ClusterTime()
@@ -56,9 +56,8 @@ func (s *Service) CompleteFootageSubclusters(ctx context.Context, found map[medi
 	return err
 }
 
-// applyEdit waits for edit on every camera and returns, in rising order, those with unsealed epochs.
-// Its commits run under ctx, and no seal or commit starts after ctx has ended. The members replace an epoch that is
-// left sealed.
+// applyEdit waits for edit on every camera and returns, in rising order, those with unsealed configurations.
+// The edit's commits run under ctx, and none starts after ctx has ended.
 func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...media.CameraID) ([]media.CameraID, error) {
 	type outcome struct {
 		record *Record

@@ -66,7 +66,7 @@ func (s *Service) registerMetrics() {
 	}
 
 	for reason := range coordinator.ReasonCount {
-		addCounter("changes_total", "Committed record changes that this node proposed.", prometheus.Labels{"reason": reason.String()},
+		addCounter("changes_total", "Committed record changes that this node proposed, and promised epochs that it started.", prometheus.Labels{"reason": reason.String()},
 			func(v statistics) uint64 { return v.control.Changes[reason] })
 	}
 	addCounter("conflicts_total", "Proposals that lost a compare-and-swap.", nil,
@@ -85,6 +85,6 @@ func (s *Service) registerMetrics() {
 	addGauge("owned_cameras", "Cameras that this node owns.", func(v statistics) int64 { return int64(v.load.Owned) })
 	addGauge("replicated_cameras", "Cameras for which this node is the replica.",
 		func(v statistics) int64 { return int64(v.load.Replicated) })
-	addGauge("unsealed_cameras", "Cameras with an epoch that was replaced while both members were unreachable.",
+	addGauge("unsealed_cameras", "Cameras with a configuration that was replaced while two members were unreachable.",
 		func(v statistics) int64 { return int64(v.control.UnsealedCameras) })
 }

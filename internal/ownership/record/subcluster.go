@@ -9,9 +9,9 @@ import (
 // Subclusters says where a camera is served and where its footage is. The zero value, which the records of earlier
 // releases have, means subcluster 0 for both.
 type Subclusters struct {
-	// Subcluster has both members of the pair. An unassigned camera keeps it. It has no meaning while IsUnplaced is set.
+	// Subcluster has all members. An unassigned camera keeps it. It has no meaning while IsUnplaced is set.
 	Subcluster control.SubclusterID `json:"subcluster,omitempty"`
-	// IsUnplaced is set until the camera has its first pair.
+	// IsUnplaced is set until the camera has its first members.
 	IsUnplaced bool `json:"unplaced,omitempty"`
 	// FormerSubclusters lists, in rising order, the other subclusters that may have footage. It is replaced, never modified.
 	FormerSubclusters []control.SubclusterID `json:"former_subclusters,omitempty"`
@@ -21,7 +21,7 @@ type Subclusters struct {
 }
 
 // ListFootageSubclusters returns, in rising order, the subclusters that may have the camera's footage. The commit that
-// names a pair also lists its subcluster, so the list precedes the first write. It is complete unless HasUnknownFootage is set.
+// names members also lists its subcluster, so the list precedes the first write. It is complete unless HasUnknownFootage is set.
 func (s Subclusters) ListFootageSubclusters() []control.SubclusterID {
 	listed := slices.Clone(s.FormerSubclusters)
 	if !s.IsUnplaced {
