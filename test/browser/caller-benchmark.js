@@ -19,7 +19,9 @@ const CONDITIONS = {
   "2% loss": (network) => (network.conditions.lossRatio = 0.02),
   "10% loss": (network) => (network.conditions.lossRatio = 0.1),
   "falls to 300 kbit/s": (network) => (network.conditions.kbps = 300),
-  "delay rises to 1.5 s": (network) => (network.conditions.delayMs = 1500),
+  "delay grows to 1.8 s": ({ conditions }) => {
+    const timer = setInterval(() => (conditions.delayMs += 10) >= 1800 && clearInterval(timer), 125);
+  },
   "change of network": (network) => network.changeNetwork(),
   "UDP is blocked": (network) => (network.conditions.blocksUdp = true),
   "gateway dies": () => gateways.killGateway(0),

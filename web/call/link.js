@@ -35,7 +35,7 @@ export async function sendPost(path, headers, body) {
 
 /** Returns the random token by which the cluster recognizes this browser, also after a reload. */
 function loadPhoneToken() {
-  const token = crypto.randomUUID();
+  const token = [...crypto.getRandomValues(new Uint32Array(5))].map((word) => word.toString(16).padStart(8, "0")).join("");
   try {
     if (!localStorage.getItem(PHONE_TOKEN_KEY)) localStorage.setItem(PHONE_TOKEN_KEY, token);
     return localStorage.getItem(PHONE_TOKEN_KEY) ?? token;

@@ -101,7 +101,7 @@ async function switchCamera() {
 
 /** A phone stops its camera when its screen locks. The browser releases the lock whenever the page is hidden. */
 function keepScreenOn() {
-  if (!hasEnded && !document.hidden) navigator.wakeLock?.request().catch(() => {});
+  if (!hasEnded && !document.hidden) navigator.wakeLock?.request("screen").catch(() => {});
 }
 
 /** The link is bound only once the camera is open, so it still works in another browser if this one has no access. */
