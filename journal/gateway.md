@@ -18,7 +18,7 @@ A gateway's key for a camera depends on the secret. The spool then tells by its 
 
 The first version relied on the gateway to send nothing while its claim was pending. That would have made every reconnect wait for etcd. Now the record
 itself admits no gateway while an epoch from before the move is unsealed, and the agent connects without waiting for the claim. Each refusal causes a claim, whose answer says whether
-the secret is gone or another gateway has the camera. That one trigger replaced a comparison of each heartbeat's answer with the running sessions, which a stale node would have made wrong.
+the secret is gone or another gateway has the camera. That one trigger was chosen over a comparison of each heartbeat's answer with the running sessions, which a stale node would make wrong.
 
 Two errors were found by others' checks. The edit first raised the epoch by one, which lies inside a three-member reservation: 11% of the simulation's seeds showed an epoch conflict.
 And a gateway's revocation first reported success from the cached records, although a configuration ends only after the commit that replaces it. It now passes those records through an edit, which waits.
@@ -42,7 +42,7 @@ Heartbeats in etcd would be mirrored to every node each second. A camera's own c
 which keep it in memory, and the node that took it merges their tables and applies rendezvous hashing. This only decides who tries; the record decides who may.
 
 - A gateway must itself have been online for 3.5 s before it treats a holder as dead. After an outage of the nodes, the first to report would otherwise take every camera.
-- A successor claims a working camera only at its first picture, so a move leaves no gap. The first version treated a stopping gateway as dead, and its test showed a gap of over a second.
+- A successor claims a working camera only at its first picture, so a move leaves no gap. That includes a holder that is stopping, which the first version treated as dead.
 - A gateway whose pull fails lists the camera in its heartbeats, and the next one tries. The holder stays, so a camera that is down causes no commits.
 
 ## SRT's secret

@@ -123,11 +123,12 @@ func (d *decoder) completeGatewayListeners(g *Gateway) {
 	if g.PublicURL = strings.TrimSuffix(g.PublicURL, "/"); g.PublicURL != "" && !isBaseURL(g.PublicURL) {
 		d.reportProblem("public_url", "%q is not a base URL; write it with no path, such as https://ingest.example.org", g.PublicURL)
 	}
-	if g.HTTPSListen == "" {
+	switch {
+	case g.HTTPSListen == "":
 		g.PublicURL, g.WebRTCListen = "", ""
-	} else if g.TLSCertificateFile == "" {
+	case g.TLSCertificateFile == "":
 		g.PublicURL = cmp.Or(g.PublicURL, "http://"+g.HTTPSListen)
-	} else {
+	default:
 		g.PublicURL = cmp.Or(g.PublicURL, strings.TrimSuffix(g.FormatPublicURL("https", g.HTTPSListen), ":443"))
 	}
 }

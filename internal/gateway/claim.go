@@ -42,8 +42,7 @@ func (c *claimer) requestClaim() {
 
 func (c *claimer) cancelClaim() {
 	if c.results != nil {
-		c.cancel()
-		<-c.results
+		c.cancel() // The channel has room for the answer, which nobody reads.
 		c.results = nil
 	}
 }
