@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 )
 
 // domainFault affects the nodes of one failure domain, which have at most one member of each camera.
@@ -75,14 +78,38 @@ func runDomainSeeds(t *testing.T, runFaults func(*testing.T, *Simulation)) {
 func requireLiveDuringFault(t *testing.T, s *Simulation, kinds []domainFault) {
 	t.Helper()
 	require.NoError(t, s.err)
-	// Half of the faults have the owner.
+	// The owner has twice the share of another member.
 	members := s.drawCamera().getMemberNodes()
-	require.Len(t, members, 3)
-	f, target := kinds[s.random.IntN(len(kinds))], members[max(0, s.random.IntN(4)-1)]
+	f, target := kinds[s.random.IntN(len(kinds))], members[max(0, s.random.IntN(len(members)+1)-1)]
 	s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
 	end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
 	s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
 	require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)
 	assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
 	end()
+}
+
+// A planned change is no fault, so the one fault that follows it within a second must still cause no gap.
+func TestRandomFaultDuringAPlannedChangeCausesNoGap(t *testing.T) {
+	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+		c, endChange := s.cameras[0], func() {}
+		if members := c.drawMembers(1); len(s.listSubclusterNodes(members[0])) > 3 && s.drawBool(0.7) {
+			endChange = drainNodes(members)
+		} else {
+			c.submitEdit(func(r *record.Record) (bool, error) {
+				isFirst := r.GetFirstEpoch() == c.configurations[0].Epoch
+				if isFirst {
+					r.Renew()
+				}
+				return isFirst, nil
+			}, func() {})
+		}
+		for revision := c.getRecord().Revision; c.getRecord().Revision == revision && s.now < media.Instant(time.Minute) && s.err == nil; {
+			s.runFor(time.Millisecond)
+		}
+		s.runFor(s.drawDuration(0, []time.Duration{50 * time.Millisecond, time.Second}[s.random.IntN(2)]))
+		requireLiveDuringFault(t, s, domainFaults[:5])
+		endChange()
+		s.runFor(3 * time.Second)
+	})
 }
