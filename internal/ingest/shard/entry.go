@@ -75,7 +75,4 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 	}
 	s.wakeAfterTakeover(e)
 	s.replicator.ApplyRecord(s.now, update.Record, update.IsWaiting)
-	if update.IsSealed {
-		s.replicator.Seal(update.Camera)
-	}
 }

@@ -25,8 +25,6 @@ type recoveryState struct {
 	hasFollowerPosition bool
 	// awaitedMembers are those whose positions could still complete this one.
 	awaitedMembers []mesh.Member
-	// partialCount counts the members, this one included, whose positions have coveragePartial.
-	partialCount uint8
 	// recoveryDeadline is media.Never while an earlier configuration may be running.
 	recoveryDeadline media.Instant
 	// fetchDeadline is in the future while frames up to lastAccepted are being fetched.
@@ -45,9 +43,6 @@ func (r *Replicator) startOwnership(s *stream, former *record.Record) {
 		s.isOwner, s.firstOwnedEpoch = true, s.record.Epoch
 	}
 	s.recoveryState, s.grantState = recoveryState{recoveryDeadline: media.Never}, grantState{}
-	if s.coverage == coveragePartial {
-		s.partialCount = 1
-	}
 	s.followers = s.followerArray[:0]
 	for _, member := range s.record.ListMembers()[1:] {
 		s.followers = append(s.followers, follower{member: member})
@@ -68,22 +63,27 @@ func (s *stream) removeAwaitedMember(member mesh.Member) bool {
 	return len(s.awaitedMembers) < count
 }
 
-// handleReady takes the position that a follower, or a member of the preceding configuration, had when it applied the epoch.
-func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member, reported *position) {
+// handleReady takes the position that another member, or one of the preceding configuration, had when it applied an epoch of this one.
+func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member, m *message) {
+	if s.coverage != coverageComplete {
+		s.mergePosition(&m.position)
+		isSecondPart := s.coverage == coveragePartial || s.partialReporter != mesh.Member{} && s.partialReporter != from
+		switch {
+		case m.position.coverage == coverageComplete || m.position.coverage == coveragePartial && isSecondPart:
+			s.coverage = coverageComplete
+		case m.position.coverage == coveragePartial:
+			s.partialReporter = from
+		}
+	}
 	switch f := s.findFollower(from); {
+	case m.epoch != s.record.Epoch:
 	case s.isRecovered && f != nil && !f.isSynchronized:
 		r.sendProbe(now, s, f)
-	case s.removeAwaitedMember(from):
-		s.hasFollowerPosition = s.hasFollowerPosition || f != nil
-		s.mergePosition(reported)
-		if reported.coverage == coveragePartial {
-			s.partialCount++
-		}
-		if reported.coverage == coverageComplete || s.partialCount == 2 {
-			s.coverage = coverageComplete
-		}
-		r.advanceRecovery(now, s)
+	case s.removeAwaitedMember(from) && f != nil:
+		s.hasFollowerPosition = true
+		s.mergePosition(&m.position)
 	}
+	r.advanceRecovery(now, s)
 }
 
 // advanceRecovery starts to serve once the owner's position covers every frame that a viewer has, or cannot come to.
@@ -164,11 +164,14 @@ func (r *Replicator) publishFetched(now media.Instant, s *stream, f *follower, m
 }
 
 // handleOtherEpoch takes a message that is not of the running epoch. s may be nil.
-func (r *Replicator) handleOtherEpoch(s *stream, from mesh.Member, m *message) {
-	if s != nil && m.startsEpoch() && m.epoch > s.record.Epoch {
+func (r *Replicator) handleOtherEpoch(now media.Instant, s *stream, from mesh.Member, m *message) {
+	switch {
+	case s != nil && m.startsEpoch() && m.epoch > s.record.Epoch:
 		// A promise reaches its proposer at the same time as the position of the member that made it.
 		s.earlyMessages = append(s.earlyMessages[max(0, len(s.earlyMessages)-maxEarlyMessages+1):], earlyMessage{from, *m})
-	} else {
+	case s != nil && m.kind == typeReady && s.record.Reserves(m.epoch):
+		r.handleReady(now, s, from, m)
+	default:
 		r.statistics.StaleMessages++
 	}
 	if m.startsEpoch() {
@@ -180,9 +183,10 @@ func (r *Replicator) handleEarlyMessages(now media.Instant, s *stream) {
 	messages := s.earlyMessages
 	s.earlyMessages = nil
 	for index := range messages {
-		if early := &messages[index]; early.epoch > s.record.Epoch {
+		switch early := &messages[index]; {
+		case early.epoch > s.record.Epoch:
 			s.earlyMessages = append(s.earlyMessages, *early)
-		} else if early.epoch == s.record.Epoch {
+		case early.epoch == s.record.Epoch || early.kind == typeReady && s.record.Reserves(early.epoch):
 			r.dispatchMessage(now, s, early.from, &early.message)
 		}
 	}

@@ -49,7 +49,7 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 	case err != nil:
 		r.statistics.MalformedMessages++
 	case s == nil || s.record.Epoch != m.epoch || s.IsSealed:
-		r.handleOtherEpoch(s, from, &m)
+		r.handleOtherEpoch(now, s, from, &m)
 	default:
 		if m.kind == typeLive || m.kind == typeBackfill || m.kind == typeHistory {
 			m.buffer = media.NewBuffer(data)
@@ -63,8 +63,8 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 // dispatchMessage takes a message of the running epoch.
 func (r *Replicator) dispatchMessage(now media.Instant, s *stream, from mesh.Member, m *message) {
 	switch f := s.findFollower(from); {
-	case s.isOwner && m.kind == typeReady:
-		r.handleReady(now, s, from, &m.position)
+	case m.kind == typeReady:
+		r.handleReady(now, s, from, m)
 	case f != nil:
 		r.handleFollowerMessage(now, s, f, m)
 	case !s.isOwner && from == s.record.Owner:

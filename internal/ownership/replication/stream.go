@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 )
@@ -14,6 +15,8 @@ type stream struct {
 	// isSwept says that Replicator.sweptStreams lists the stream.
 	isRemoved, isSwept bool
 	position
+	// partialReporter, unless it is zero, is another member whose position of coveragePartial has been merged in this configuration.
+	partialReporter mesh.Member
 	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
@@ -86,8 +89,11 @@ func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWa
 	switch {
 	case !current.HasMember(r.config.Self):
 		if s.canContinueIn(current) && s.record.HasStandby() && current.IsAssigned() {
-			// The new configuration may have no second member of this one.
+			// The new configuration may have no second member of this one, or lose it before its first probe.
 			r.startEpoch(now, s, current)
+			for _, member := range current.ListMembers()[1:] {
+				r.sendMessage(s, member, &message{kind: typeReady, position: s.position})
+			}
 		}
 		r.RemoveCamera(current.Camera)
 		return
@@ -140,9 +146,9 @@ func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
 	switch {
 	case next.IsSameAs(s.record.Configuration):
 	case s.coverage != coverageComplete:
-		s.coverage = coverageNone
+		s.coverage, s.partialReporter = coverageNone, mesh.Member{}
 	case s.record.HasStandby():
-		s.coverage = coveragePartial
+		s.coverage, s.partialReporter = coveragePartial, mesh.Member{}
 	}
 	switch isOwner := next.Owner == r.config.Self; {
 	case isOwner && !s.isOwner:
