@@ -43,10 +43,10 @@ func (c *camera) continueSession(epoch media.Epoch) {
 // isOutdated reports whether the record no longer gives the session's grant, or its epoch has ended and it cannot continue.
 func (s *session) isOutdated() bool {
 	c := s.camera
-	record, replicator := c.entry.record, c.shard.replicator
-	return !replicator.CanSubmit(c.id, s.grant.Epoch) || !slices.Equal(record.Withheld, s.grant.Withheld) ||
+	record := c.entry.record
+	return !c.shard.replicator.CanSubmit(c.id, s.grant.Epoch) || !slices.Equal(record.Withheld, s.grant.Withheld) ||
 		s.grant.Provisional != (record.EnrolledSpool != s.hello.Spool) || c.isFenced(s.hello.Spool) || s.publicKey != record.GetSessionKey() ||
-		!s.canContinue() && (record.Epoch != s.grant.Epoch || replicator.Status(c.id).IsSealed)
+		!s.canContinue() && record.Epoch != s.grant.Epoch
 }
 
 // endOutdatedSession makes the agent of an outdated session handshake.

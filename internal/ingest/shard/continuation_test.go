@@ -12,6 +12,13 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+// sealEpoch applies the next configuration of the same members, whose owner waits for the end of the current one.
+func (n *testNode) sealEpoch() {
+	next := n.entries.Get(testCamera).record.Clone()
+	next.Renew()
+	n.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: next, IsWaiting: next.Owner == n.member})
+}
+
 // startSealedSession returns the agent of an owner that has lost its replica and sealed the epoch.
 func startSealedSession(t *testing.T) *testAgent {
 	c := newTestCluster(t)
@@ -20,7 +27,7 @@ func startSealedSession(t *testing.T) *testAgent {
 	a.sender.SendMessage(wire.AgentStatus{Epoch: 1}.Encode())
 	a.streamFor(batchInterval)
 	c.unreachable = c.replica
-	c.owner.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: c.owner.entries.Get(testCamera).record, IsSealed: true})
+	c.owner.sealEpoch()
 	c.runFor(PollInterval)
 	require.True(t, a.hasSession())
 	c.published = nil

@@ -11,7 +11,6 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -92,7 +91,7 @@ func TestNoFrameOvertakesASeal(t *testing.T) {
 		agent := c.connectAgent()
 		agent.streamFor(batchInterval)
 		member := c.nodes[memberIndex]
-		member.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: member.entries.Get(testCamera).record, IsSealed: true})
+		member.sealEpoch()
 		sequence := agent.sendKeyframe()
 		c.edge.pollShard()
 		c.runFor(batchInterval)

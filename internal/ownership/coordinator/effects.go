@@ -25,8 +25,6 @@ type Update struct {
 	Camera media.CameraID
 	// Record is nil if the camera was deleted. A member has promised its epoch, and serves no other.
 	Record *record.Record
-	// IsSealed forbids this process to serve Record's epoch.
-	IsSealed bool
 	// IsWaiting is set on the owner of Record's epoch while a configuration in Record.Previous is not known to have ended. The
 	// earlier configurations are sealed, as by any Update, and the owner must not yet serve the new one.
 	IsWaiting bool

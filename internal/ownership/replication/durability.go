@@ -12,22 +12,21 @@ func (r *Replicator) HandleCommit(commit store.Commit, isSynced bool) {
 	case s == nil:
 	case s.isOwner && isSynced:
 		r.markSynced(s, copyOwner, commit.Range)
-	case s.isOwner && s.isServing():
+	case s.isServing:
 		r.dropFrames(s, commit.Range)
 	case s.isOwner:
 	case isSynced:
 		r.startSweeping(s)
-		if s.reported[0].Add(commit.Range); !s.IsSealed {
-			r.sendMessage(s, s.record.Owner, &message{kind: typeDurable, sequences: commit.Range})
-		}
-	case !s.IsSealed:
+		s.reported[0].Add(commit.Range)
+		r.sendMessage(s, s.record.Owner, &message{kind: typeDurable, sequences: commit.Range})
+	default:
 		r.sendMessage(s, s.record.Owner, &message{kind: typeDropped, sequences: commit.Range})
 	}
 }
 
 // markSynced leaves the acknowledgement to continueLedger unless the epoch is served.
 func (r *Replicator) markSynced(s *stream, index copyIndex, sequences media.SequenceRange) {
-	if s.ledger.markSynced(index, sequences); !s.isServing() {
+	if s.ledger.markSynced(index, sequences); !s.isServing {
 		return
 	}
 	settled := s.ledger.settleDurable(index, sequences)

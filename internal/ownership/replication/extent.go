@@ -69,7 +69,7 @@ func (r *Replicator) isExtentDue(now media.Instant, s *stream) bool {
 
 // extendExtent sets the deadline for the frame that was just added to s.pending. An event may raise an alert, so it does not wait.
 func (s *stream) extendExtent(frame *liveFrame) {
-	if s.isRecovered && s.countSentPending(s.storingFollower) == len(s.pending)-1 {
+	if s.isServing && s.countSentPending(s.storingFollower) == len(s.pending)-1 {
 		s.extentDeadline = frame.receivedAt.Add(extentDuration)
 	}
 	if frame.Sequence.Series() == media.SeriesEvent {

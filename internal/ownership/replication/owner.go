@@ -32,7 +32,7 @@ type ownerState struct {
 }
 
 // Submit replicates a frame that arrived in a session of epoch. After a nil result, EventDurable or EventDropped reports the frame
-// while CanSubmit is true. After an error, neither does. An epoch that is sealed or has yet to start only queues live frames.
+// while CanSubmit is true. After an error, neither does. An epoch that has yet to start only queues live frames.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
 	s := r.streams.Get(delivery.Camera)
 	if !s.canSubmit(epoch) {
@@ -45,7 +45,7 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 		return ErrWithheld
 	case delivery.Live && s.isDecodableLive(&delivery.Frame):
 		return r.submitLive(now, s, delivery)
-	case !s.isServing():
+	case !s.isServing:
 		return ErrStaleEpoch
 	default:
 		return r.submitBackfill(s, delivery.Frame)
@@ -102,7 +102,7 @@ func (s *stream) findFollower(member mesh.Member) *follower {
 }
 
 func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *follower, m *message) {
-	if !s.isRecovered {
+	if !s.isServing {
 		return // The first probe has the follower repeat its reports.
 	}
 	switch m.kind {

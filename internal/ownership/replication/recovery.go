@@ -20,7 +20,8 @@ const (
 
 // recoveryState is how an owner finds where the live sequences continue, before it grants a session or sends a frame.
 type recoveryState struct {
-	isRecovered bool
+	// isServing says that the recovery has ended, so that this process may replicate and acknowledge under the epoch.
+	isServing bool
 	// hasFollowerPosition says that a follower of this epoch has reported.
 	hasFollowerPosition bool
 	// awaitedMembers are those whose positions could still complete this one.
@@ -77,7 +78,7 @@ func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member,
 	}
 	switch f := s.findFollower(from); {
 	case m.epoch != s.record.Epoch:
-	case s.isRecovered && f != nil && !f.isSynchronized:
+	case s.isServing && f != nil && !f.isSynchronized:
 		r.sendProbe(now, s, f)
 	case s.removeAwaitedMember(from) && f != nil:
 		s.hasFollowerPosition = true
@@ -88,7 +89,7 @@ func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member,
 
 // advanceRecovery starts to serve once the owner's position covers every frame that a viewer has, or cannot come to.
 func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
-	if !s.isOwner || s.isRecovered || s.IsSealed || s.recoveryDeadline == media.Never {
+	if !s.isOwner || s.isServing || s.recoveryDeadline == media.Never {
 		return
 	}
 	// The other two members may have served the earlier epochs of this configuration without this one.
@@ -104,7 +105,7 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 		s.lastLive = s.lastAccepted
 		r.fetchHistory(now, s)
 	}
-	s.isRecovered, s.awaitedMembers = true, nil
+	s.isServing, s.awaitedMembers = true, nil
 	if r.emitEvent(s, EventEpochStarted, media.SequenceRange{}); s.firstOwnedEpoch < s.record.Epoch {
 		r.continueLedger(s)
 	}

@@ -48,7 +48,7 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 	switch {
 	case err != nil:
 		r.statistics.MalformedMessages++
-	case s == nil || s.record.Epoch != m.epoch || s.IsSealed:
+	case s == nil || s.record.Epoch != m.epoch:
 		r.handleOtherEpoch(now, s, from, &m)
 	default:
 		if m.kind == typeLive || m.kind == typeBackfill || m.kind == typeHistory {
@@ -97,7 +97,6 @@ func (r *Replicator) Tick(now media.Instant) {
 			s.reported[0], s.reported[1] = s.reported[1][:0], s.reported[0]
 		}
 		switch {
-		case s.IsSealed:
 		case s.isOwner:
 			r.sweepOwnedStream(now, s, isSettleDue)
 		case s.isReadyDue() && now.Sub(s.readySentAt) >= probeTimeout:
@@ -118,17 +117,17 @@ func (s *stream) hasTimeouts() bool {
 		return true
 	}
 	if !s.isOwner {
-		return !s.IsSealed && s.isReadyDue()
+		return s.isReadyDue()
 	}
-	return !s.IsSealed && (slices.ContainsFunc(s.followers, func(f follower) bool { return f.isAnswerDue() }) ||
-		len(s.pending)+len(s.backfill)+len(s.ledger.unacknowledged)+s.backfillPauseSweeps > 0)
+	return slices.ContainsFunc(s.followers, func(f follower) bool { return f.isAnswerDue() }) ||
+		len(s.pending)+len(s.backfill)+len(s.ledger.unacknowledged)+s.backfillPauseSweeps > 0
 }
 
 func (r *Replicator) sweepOwnedStream(now media.Instant, s *stream, isSettleDue bool) {
 	if r.advanceRecovery(now, s); s.recoveryDeadline != media.Never {
 		r.probeOverdueFollowers(now, s)
 	}
-	if !s.isRecovered {
+	if !s.isServing {
 		return
 	}
 	s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)

@@ -32,7 +32,7 @@ func TestOwnerStoresAndPublishesOnlyWhatTheReplicaAccepted(t *testing.T) {
 
 func TestSealOnTheReplicaStopsTheOwner(t *testing.T) {
 	c := newTestCluster(t)
-	c.second.Seal(watchedCamera)
+	c.second.ApplyRecord(c.now, newRecord(watchedCamera, 2, c.second, c.third), true)
 	c.submitLive(t, 0, 2)
 	c.runFor(time.Second)
 	assert.Empty(t, c.first.published)
@@ -41,9 +41,10 @@ func TestSealOnTheReplicaStopsTheOwner(t *testing.T) {
 	assert.Contains(t, c.second.peerEpochs, media.Epoch(1), "the owner is told of the later record")
 }
 
-func TestSealedOwnerNeitherSendsNorPublishesQueuedFrames(t *testing.T) {
+func TestWaitingOwnerNeitherSendsNorPublishesQueuedFrames(t *testing.T) {
 	c := newTestCluster(t)
-	c.first.Seal(watchedCamera)
+	c.first.ApplyRecord(c.now, newRecord(watchedCamera, 2, c.first, c.second), true)
+	c.second.ApplyRecord(c.now, newRecord(watchedCamera, 2, c.first, c.second), false)
 	c.submitLive(t, 0, 2)
 	c.runFor(time.Second)
 	assert.Zero(t, c.sentFrameCount)

@@ -36,13 +36,9 @@ type Status struct {
 	// IsSynchronized is set once a probe has been answered (owner) or received (follower), so that a follower
 	// knows where the live sequences continue.
 	IsSynchronized bool
-	IsSealed       bool
 }
 
 func (s *stream) isWatched() bool { return s.Demand.Has(media.DemandWatched) }
-
-// isServing reports whether this process owns the epoch, and may replicate and acknowledge under it.
-func (s *stream) isServing() bool { return s.isRecovered && !s.IsSealed }
 
 // setStatusField sets field, which is in s.Status, and reports a change.
 func setStatusField[T comparable](r *Replicator, s *stream, field *T, value T) {
@@ -119,7 +115,7 @@ func (s *stream) canContinueIn(next *record.Record) bool {
 func (r *Replicator) startEpoch(now media.Instant, previous *stream, current *record.Record) *stream {
 	s := previous
 	if s.canContinueIn(current) {
-		r.Seal(current.Camera)
+		r.endEpoch(s)
 		r.inheritFrames(s, current)
 	} else {
 		r.RemoveCamera(current.Camera)
@@ -129,7 +125,7 @@ func (r *Replicator) startEpoch(now media.Instant, previous *stream, current *re
 		r.streams.Set(current.Camera, s)
 	}
 	former := s.record
-	s.record, s.acceptedCount, s.IsSynchronized, s.IsSealed = current, 0, false, false
+	s.record, s.acceptedCount, s.IsSynchronized = current, 0, false
 	if current.Owner == r.config.Self {
 		r.startOwnership(s, former)
 	} else {
@@ -159,26 +155,19 @@ func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
 	}
 }
 
-// Seal stops the camera's current epoch: this process accepts, publishes and acknowledges nothing
-// more under it. Its frames are kept for the next epoch.
-func (r *Replicator) Seal(camera media.CameraID) {
-	s := r.streams.Get(camera)
-	if s == nil || s.IsSealed {
-		return
-	}
-	setStatusField(r, s, &s.IsSealed, true)
+func (r *Replicator) endEpoch(s *stream) {
 	if s.isOwner {
 		r.emitEvent(s, EventEpochEnded, media.SequenceRange{})
 	}
 }
 
-// RemoveCamera seals the camera's current epoch and releases its frames.
+// RemoveCamera ends the camera's current epoch and releases its frames.
 func (r *Replicator) RemoveCamera(camera media.CameraID) {
 	s := r.streams.Get(camera)
 	if s == nil {
 		return
 	}
-	r.Seal(camera)
+	r.endEpoch(s)
 	r.releaseHistory(s)
 	r.endOwnership(s)
 	s.isRemoved = true
@@ -187,7 +176,7 @@ func (r *Replicator) RemoveCamera(camera media.CameraID) {
 
 // getServedStream returns the camera's stream if this process serves its epoch.
 func (r *Replicator) getServedStream(camera media.CameraID) *stream {
-	if s := r.streams.Get(camera); s != nil && s.isServing() {
+	if s := r.streams.Get(camera); s != nil && s.isServing {
 		return s
 	}
 	return nil

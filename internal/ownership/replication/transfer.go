@@ -35,7 +35,7 @@ func (s *stream) countSentPending(f *follower) int {
 
 // sendPending sends the stream's unsent live frames, if they are due, to each recipient whose lane is not congested.
 func (r *Replicator) sendPending(now media.Instant, s *stream) {
-	if !s.isServing() || len(s.pending) == 0 || now < s.fetchDeadline || !r.isExtentDue(now, s) {
+	if !s.isServing || len(s.pending) == 0 || now < s.fetchDeadline || !r.isExtentDue(now, s) {
 		return
 	}
 	for index := range s.followers {
@@ -73,7 +73,7 @@ func (r *Replicator) sendUnsent(now media.Instant, s *stream, f *follower) {
 func (r *Replicator) sendProbe(now media.Instant, s *stream, f *follower) {
 	f.progressAt, f.isProbed = now, true
 	probe := message{kind: typeProbe, attempt: f.attempt, liveCount: f.sentCount, demand: s.Demand}
-	if s.isRecovered {
+	if s.isServing {
 		probe.position = s.position
 	}
 	r.sendMessage(s, f.member, &probe)
@@ -83,7 +83,7 @@ func (r *Replicator) sendProbe(now media.Instant, s *stream, f *follower) {
 func (r *Replicator) probeOverdueFollowers(now media.Instant, s *stream) {
 	for index := range s.followers {
 		if f := &s.followers[index]; f.isAnswerDue() && now.Sub(f.progressAt) >= probeTimeout {
-			if s.isRecovered {
+			if s.isServing {
 				f.markSlow(now)
 			}
 			r.sendProbe(now, s, f)

@@ -45,7 +45,7 @@ var shortcuts = []shortcut{
 	{"a frame is released when it is sent", "ownership/replication/owner.go",
 		"	s.ledger.unacknowledged.AddSequence(delivery.Sequence)\n",
 		"s.ledger.unacknowledged.AddSequence(delivery.Sequence)\n" +
-			"if ENABLED && s.isServing() { defer r.releaseAccepted(now, s, s.acceptedCount+uint64(len(s.pending))) }\n"},
+			"if ENABLED && s.isServing { defer r.releaseAccepted(now, s, s.acceptedCount+uint64(len(s.pending))) }\n"},
 	{"an acceptance counts as the second copy", "ownership/replication/owner.go", "	r.statistics.AcceptedFrames++\n",
 		"r.statistics.AcceptedFrames++\nif ENABLED { s.ledger.markSynced(copySecond, frame.Sequence.ToRange()) }\n"},
 }
