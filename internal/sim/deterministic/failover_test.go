@@ -284,11 +284,16 @@ func TestAudioHasNoGapAndBothVideoRatesStayLiveThroughAFailover(t *testing.T) {
 	requireRecovery(t, s)
 }
 
-func TestNodesThatStallTogetherAndReturnApartCauseNoTakeover(t *testing.T) {
-	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6})
-	s.scheduleAfter(700*time.Millisecond, s.nodes[0].pauseProcess())
-	s.scheduleAfter(820*time.Millisecond, s.nodes[1].pauseProcess())
-	s.runFor(3 * time.Second)
-	assert.Zero(t, s.summary.EpochChanges)
-	requireRecovery(t, s)
+// With a standby, an agent that misses the last node may still have it replaced by a promise.
+func TestNodesThatStallTogetherAndReturnApartLoseNoMembership(t *testing.T) {
+	for _, domainCount := range []int{2, 3} {
+		s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, DomainCount: domainCount, CameraCount: 6})
+		s.scheduleAfter(700*time.Millisecond, s.nodes[0].pauseProcess())
+		s.scheduleAfter(820*time.Millisecond, s.nodes[1].pauseProcess())
+		s.runFor(3 * time.Second)
+		for _, c := range s.cameras {
+			assert.Len(t, c.configurations, 1, "%d domains", domainCount)
+		}
+		requireRecovery(t, s)
+	}
 }

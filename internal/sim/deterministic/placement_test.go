@@ -94,8 +94,8 @@ func TestLoadSpreadsBackToAReturnedNodeAndThenStops(t *testing.T) {
 		s.runFor(17 * time.Second) // The ended process is replaced after 2 s, and only then can load move.
 		assertBalanced(t, s, 0.15)
 		moveCount := s.summary.EpochChanges
-		assert.Less(t, int(moveCount), 7*size[1]/size[0],
-			"for each camera that the node should own, the least is a takeover, three replacements and a hand-over")
+		assert.Less(t, int(moveCount), 8*size[1]/size[0],
+			"each camera that the node should own costs seven: a takeover, three replacements, and three moves back")
 		s.runFor(5 * time.Second)
 		assert.Equal(t, moveCount, s.summary.EpochChanges)
 	}

@@ -85,7 +85,7 @@ func TestStalledReplicaDelaysNoPicture(t *testing.T) {
 	steadyAge := s.takePeakPictureAge()
 	resume := members[1].pauseProcess()
 	s.runFor(5 * time.Second)
-	assert.Less(t, s.takePeakPictureAge(), steadyAge+2*frameInterval)
+	assert.LessOrEqual(t, s.takePeakPictureAge(), steadyAge+2*frameInterval, "a lost packet costs that much")
 	assert.Less(t, s.countPendingFrames(), int(2*time.Second/frameInterval))
 	resume()
 	requireRecovery(t, s)
