@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -291,9 +292,9 @@ func TestNodesThatStallTogetherAndReturnApartLoseNoMembership(t *testing.T) {
 		s.scheduleAfter(700*time.Millisecond, s.nodes[0].pauseProcess())
 		s.scheduleAfter(820*time.Millisecond, s.nodes[1].pauseProcess())
 		s.runFor(3 * time.Second)
-		for _, c := range s.cameras {
-			assert.Len(t, c.configurations, 1, "%d domains", domainCount)
-		}
+		assert.Zero(t, s.sumStatistics(func(v coordinator.Statistics) uint64 {
+			return v.Changes[coordinator.ReasonTakeover] + v.Changes[coordinator.ReasonReplacement]
+		}), "%d domains", domainCount)
 		requireRecovery(t, s)
 	}
 }
