@@ -23,6 +23,8 @@ type camera struct {
 	isCapturing   bool
 	// isChangingKey is set from the start of a revocation or rotation until the agent has the new key.
 	isChangingKey bool
+	// hasCopiedSpool is set once a second device has had a copy of the agent's spool.
+	hasCopiedSpool bool
 	// onPromise, if set, is called once, when a process next promises a higher epoch.
 	onPromise func(*node)
 
@@ -31,6 +33,7 @@ type camera struct {
 	sentFrames   map[media.Sequence]*sentFrame
 	acknowledged media.SequenceSet
 	fencingState
+	incarnations incarnationHistory
 	// firstValidGeneration is one more than the last key generation whose revocation has succeeded.
 	firstValidGeneration uint32
 }

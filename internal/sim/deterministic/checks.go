@@ -39,6 +39,7 @@ func (c *camera) checkSession(a *agent, session core.SessionInfo) {
 		c.sim.reportViolation("unfenced_epoch", "camera %d has a session of epoch %d, which has not started", c.id, session.Epoch)
 	}
 	c.checkOwner(session.Epoch, mesh.ProcessID(session.OwnerProcess))
+	c.noteGrant(session.Epoch, session.Incarnation)
 	a.highestEpoch = session.Epoch
 }
 

@@ -96,11 +96,13 @@ type checkedFanout struct {
 
 func (f checkedFanout) Publish(epoch media.Epoch, delivery media.Delivery) {
 	f.sim.getCamera(delivery.Camera).checkRelease(&delivery.Frame, epoch, "published")
+	f.sim.getCamera(delivery.Camera).noteShownFrame(epoch, delivery.Sequence)
 	f.Hub.Publish(epoch, delivery)
 }
 
 func (f checkedFanout) PublishAccepted(epoch media.Epoch, delivery media.Delivery) {
 	f.sim.getCamera(delivery.Camera).checkRelease(&delivery.Frame, epoch, "published")
+	f.sim.getCamera(delivery.Camera).noteShownFrame(epoch, delivery.Sequence)
 	f.Hub.PublishAccepted(epoch, delivery)
 }
 

@@ -31,6 +31,7 @@ var memberFaults = []fault{
 	{"report stalls", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.stallReports) }},
 
 	{"device stays with a suspected owner", 5, (*Simulation).pinDeviceToOwner},
+	{"clone serves without the replica", 4, (*Simulation).hideCloneFromReplica},
 	{"edit", 2, func(s *Simulation, _ *node) func() { s.drawCamera().submitOtherEdit(); return func() {} }},
 	{"restore", 2, (*Simulation).restoreBackup},
 }
@@ -284,6 +285,26 @@ func (s *Simulation) pinDeviceToOwner(*node) func() {
 	}
 	device.onlyEdge = members[0]
 	return combineEnds(append(ends, func() { device.onlyEdge = nil })...)
+}
+
+// hideCloneFromReplica lets a copy of the spool go live while the replica gets no frames. When the fault ends, the owner fails and
+// the agent returns with its lower incarnation, so the successor must learn the clone's from the standby.
+func (s *Simulation) hideCloneFromReplica(*node) func() {
+	c := s.drawCamera()
+	members := c.getMemberNodes()
+	if len(members) == 0 {
+		return func() {}
+	}
+	clone, l := newAgent(c), members[0].getLink(members[1])
+	clone.fileSystem, c.hasCopiedSpool = cloneAfterCrash(c.agent.fileSystem, false), true
+	clone.startRun()
+	reconnect := raiseCounters(&c.agent.outages, &l.lanes[1].stalls, &l.lanes[2].stalls)
+	return func() {
+		clone.killRun(false)
+		s.scheduleAfter(time.Second, s.killNodes(members[:1], true))
+		l.resetLanes()
+		reconnect()
+	}
 }
 
 // submitOtherEdit ends the epoch by an approval, or by a gateway's claim or withdrawal, once. Each gateway has the agent's own

@@ -46,6 +46,8 @@ var shortcuts = []shortcut{
 		"	s.ledger.unacknowledged.AddSequence(delivery.Sequence)\n",
 		"s.ledger.unacknowledged.AddSequence(delivery.Sequence)\n" +
 			"if ENABLED && s.isServing { defer r.releaseAccepted(now, s, s.acceptedCount+uint64(len(s.pending))) }\n"},
+	{"a successor trusts its own position", "ownership/replication/position.go",
+		"mergePosition(other *position) {\n", "mergePosition(other *position) {\nif ENABLED { return }\n"},
 	{"an acceptance counts as the second copy", "ownership/replication/owner.go", "	r.statistics.AcceptedFrames++\n",
 		"r.statistics.AcceptedFrames++\nif ENABLED { s.ledger.markSynced(copySecond, frame.Sequence.ToRange()) }\n"},
 }
@@ -72,7 +74,8 @@ func TestEachShortcutViolatesACheck(t *testing.T) {
 }
 
 // safetyChecks matches a violation of fencing or of durability. A shortcut that only stops a camera has not shown that these checks work.
-var safetyChecks = regexp.MustCompile(": (unfenced_epoch|unaccepted_frame|stale_epoch_frame|revoked_frame|epoch_conflict|early_acknowledgement): ")
+var safetyChecks = regexp.MustCompile(
+	": (contradicted_sequence|unfenced_epoch|unaccepted_frame|stale_epoch_frame|revoked_frame|epoch_conflict|early_acknowledgement): ")
 
 // findViolation runs seeds until one violates safetyChecks.
 func findViolation(t *testing.T) {

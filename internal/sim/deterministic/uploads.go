@@ -120,7 +120,7 @@ func (s *Simulation) completeRequests() bool {
 			}
 			s.writeTrace("request %d of camera %d is complete", request.ID, c.id)
 			s.summary.CompletedRequests++
-			if c.isAgentEnrolled() { // A clone that enrolled first answers for its own spool.
+			if c.isAgentEnrolled() && !c.hasCopiedSpool { // A clone that enrolled first, or a copy, answers for its own spool.
 				c.upload.completions = append(c.upload.completions, completion{request, slices.Clone(c.acknowledged), len(c.captures)})
 			}
 			c.setRequests(slices.DeleteFunc(slices.Clone(c.upload.directive.Requests), func(open wire.FootageRequest) bool { return open == request }))
