@@ -8,13 +8,14 @@ import (
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/agent"
 	"example.com/fieldcam/internal/gateway/push"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
 	// A claim is repeated after a delay that doubles between these limits. One for a source never waits longer than a workerTick.
 	minClaimDelay = 250 * time.Millisecond
 	maxClaimDelay = 30 * time.Second
-	// stuckClaimDelay keeps gateways whose backlogs are withheld from taking turns as a camera's uploader.
+	// stuckClaimDelay is for a backlog that is forbidden or withheld. It keeps gateways from taking turns as a camera's uploader.
 	stuckClaimDelay = 5 * time.Minute
 )
 
@@ -30,6 +31,13 @@ type claimer struct {
 	// The next claim waits until delay after finishedAt.
 	finishedAt time.Time
 	delay      time.Duration
+	// forbiddenAt is when the cluster last forbade the backlog, as of a camera that is revoked.
+	forbiddenAt time.Time
+}
+
+// isSuspended reports whether a forbidden backlog stays closed, which saves its sockets and handshakes. A new secret opens it.
+func (c *claimer) isSuspended(assignedDigest, forbiddenDigest wire.PublicKey) bool {
+	return assignedDigest == forbiddenDigest && time.Since(c.forbiddenAt) < stuckClaimDelay
 }
 
 func newClaimer() claimer { return claimer{refusals: make(chan struct{}, 1)} }
@@ -37,7 +45,7 @@ func newClaimer() claimer { return claimer{refusals: make(chan struct{}, 1)} }
 // requestClaim is for a new source or key, to which the answer of a running claim does not apply.
 func (c *claimer) requestClaim() {
 	c.cancelClaim()
-	c.isNeeded, c.delay = true, 0
+	c.isNeeded, c.delay, c.forbiddenAt = true, 0, time.Time{}
 }
 
 func (c *claimer) cancelClaim() {
@@ -96,6 +104,11 @@ func (w *worker) finishClaim(err error) {
 	case w.current != nil && apierror.HasCode(err, apierror.Conflict):
 		w.logger.Info("another gateway has taken the camera")
 		w.loseCapture(push.ErrReplaced)
+	case w.current == nil && apierror.HasCode(err, apierror.Forbidden) && c.delay > workerTick:
+		w.failureLog.Do(func() { w.logger.Warn("the cluster refuses the camera; its frames stay in the spool", "error", err) })
+		w.closeCamera()
+		w.summary.Store(&workerSummary{backlogBytes: w.summary.Load().backlogBytes})
+		c.forbiddenAt = time.Now()
 	case w.current != nil && (apierror.HasCode(err, apierror.Forbidden) || apierror.HasCode(err, apierror.Unauthenticated)):
 		w.logger.Info("the cluster has withdrawn the camera's secret, or this gateway", "error", err)
 		if latest := w.gateway.assignment.Load(); latest.byID[w.id].secretDigest == w.current.secretDigest {

@@ -115,6 +115,9 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	assigned := latest.byID[w.id]
 	assigned.URL = w.getPullURL(latest)
 	w.followPullURL(assigned)
+	if w.camera == nil && w.claimer.isSuspended(assigned.secretDigest, w.secretDigest) {
+		return false
+	}
 	if w.camera == nil && (w.isClean || w.openCamera(assigned.secretDigest) != nil) {
 		return w.tryToEnd()
 	}

@@ -44,10 +44,13 @@ func TestRevokedSecretIsRefusedAlsoByAGatewayThatHasNotHeardOfIt(t *testing.T) {
 		waitForEnd(t, "a new push with the revoked secret", f.startEncoder(pushURL, gateway))
 	}
 
+	waitUntil(t, "the gateway has closed the spool", func() bool { return countInLog(gateway, "the cluster refuses the camera") > 0 })
+
 	rotated, err := f.admin.RotateKey(t.Context(), camera.ID)
 	require.NoError(t, err)
 	require.Empty(t, rotated.StreamKey)
 	rotatedAt := time.Now()
+	f.waitForCamera(camera, "has reopened its spool", func(detail client.CameraDetail) bool { return detail.State == client.CameraNoVideo })
 	waitForEnd(t, "a push with the former secret", f.startEncoder(camera.PushURLs.RTMP, gateway))
 	ended = f.startEncoder(rotated.PushURLs.SRT, gateway)
 	watched.waitForPicture(time.Now())
@@ -57,6 +60,10 @@ func TestRevokedSecretIsRefusedAlsoByAGatewayThatHasNotHeardOfIt(t *testing.T) {
 	_, err = f.admin.RotateKey(t.Context(), camera.ID)
 	require.NoError(t, err)
 	waitForEnd(t, "the push whose secret was replaced", ended)
+	require.NoError(t, f.admin.ApproveFootage(t.Context(), camera.ID))
+	waitUntil(t, "the withheld footage is saved", func() bool {
+		return f.countPictures(camera, client.NewTimeRange(revokedAt.Add(captureTolerance), rotatedAt)) > 0
+	})
 }
 
 func TestRevokedGatewayLosesItsCamerasAndCannotReturn(t *testing.T) {
