@@ -34,7 +34,7 @@ func (c *Coordinator) ApplyLoads(now media.Instant, loads map[mesh.NodeID]mesh.L
 
 // isCalm reports whether the nodes and the control store have had no trouble for a while, and this process has no other work for it.
 func (c *Coordinator) isCalm() bool {
-	return !c.reads.isBusy() && c.now >= max(c.view.GetCalmTime(), c.outage.calmAt)
+	return !c.reads.isBusy() && c.now >= max(c.view.GetCalmTime(), c.reads.calmAt)
 }
 
 func (c *Coordinator) rebalanceCameras() {

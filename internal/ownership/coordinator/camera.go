@@ -50,7 +50,7 @@ func (c *Coordinator) settleCamera(camera *cameraState) {
 	hasCommands := len(camera.commands)+len(camera.committedCommands) > 0
 	switch {
 	case camera.isWaiting:
-	case camera.isClaimed || camera.requestedConfiguration.IsAssigned() || len(camera.committedCommands) > 0,
+	case camera.isClaimed || camera.requestedConfiguration.IsAssigned() || len(camera.committedCommands) > 0 || camera.awaitsSeals,
 		c.now < max(camera.adoption.expiresAt, camera.receivedUntil, camera.ownerMissedUntil):
 		camera.isWaiting, c.waitingCameras = true, append(c.waitingCameras, camera)
 	case !isMember && !hasCommands && camera.phase == phaseIdle && camera.wakeAt == media.Never:

@@ -71,7 +71,7 @@ func (c *testCluster) observeNodes() {
 	for _, n := range c.nodes {
 		observation := placement.Observation{}
 		for _, peer := range c.nodes {
-			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node, FailureDomain: peer.domain})
+			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node, FailureDomain: peer.domain, Voter: true})
 			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer)}
 			state.IsLate, state.WentSilent = c.lateLinks[link{peer.self.Node, n.self.Node}], !state.Reachable
 			for _, other := range c.nodes {
@@ -83,7 +83,7 @@ func (c *testCluster) observeNodes() {
 				observation.Peers = append(observation.Peers, state)
 			}
 		}
-		if !n.isStopped {
+		if observation.Links = observation.Peers; !n.isStopped {
 			n.ApplyObservation(c.now, observation)
 		}
 	}

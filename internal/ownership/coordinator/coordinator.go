@@ -58,6 +58,8 @@ type Coordinator struct {
 	// observedRevision is a revision that the view's node table is known to include.
 	observedRevision control.Revision
 	hasViewChanged   bool
+	// votersReachedAt is when the mesh last began to reach most voters, or media.Never while it does not.
+	votersReachedAt media.Instant
 
 	proposals proposalQueue
 	outbox    outbox
@@ -121,6 +123,9 @@ func (c *Coordinator) NextTickAt() media.Instant {
 func (c *Coordinator) ApplyObservation(now media.Instant, observation placement.Observation) {
 	c.now, c.hasViewChanged, c.observedRevision = now, true, c.watchRevision
 	c.view.ApplyObservation(now, observation)
+	if c.votersReachedAt = min(c.votersReachedAt, now); mesh.LacksMostVoters(c.self.Node, observation.Nodes, observation.Links) {
+		c.votersReachedAt = media.Never
+	}
 }
 
 // ApplyUpdate applies the changes that the watch delivered up to revision.

@@ -65,13 +65,6 @@ func (c *Coordinator) answerRead(t *testing.T, startedAt, answeredAt media.Insta
 	return proposals
 }
 
-func TestFailureTimeoutStartsAgainWhenTheControlStateReturns(t *testing.T) {
-	c := newTestCoordinator(5, 2, "")
-	c.addCamera(2, 3, 4, true)
-	require.Empty(t, c.answerRead(t, newInstant(5), newInstant(7)), "the mesh may be about to reconnect")
-	assert.Len(t, c.answerRead(t, newInstant(20), newInstant(22)), 1, "a slow control state must not prevent the recovery")
-}
-
 func TestLoadIsBalancedWithinOneFailureDomain(t *testing.T) {
 	c := newTestCoordinator(3, 3, "courthouse")
 	for id := range media.CameraID(24) {

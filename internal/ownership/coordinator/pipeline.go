@@ -56,7 +56,6 @@ type change struct {
 type pipeline struct {
 	reads       readQueue
 	commitQueue []*cameraState
-	outage      controlOutage
 }
 
 // evaluateCamera takes every step that is due for the camera. It may release the camera's state.
@@ -101,7 +100,7 @@ func (c *Coordinator) startChange(camera *cameraState) {
 func (c *Coordinator) canOmitRead(camera *cameraState, reason Reason) bool {
 	isAwaited := reason == ReasonMetadata && len(camera.committedCommands) > 0 ||
 		reason == ReasonTakeover && camera.isWatched() && !camera.record.HasStandby()
-	return isAwaited && c.view.ReachesMajority() && !c.outage.hasFailed
+	return isAwaited && c.view.ReachesMajority() && c.reads.backoff == 0
 }
 
 func (c *Coordinator) finishChange(camera *cameraState) {
@@ -145,8 +144,7 @@ func (c *Coordinator) startRequest(request *Request) {
 // A commit that failed may still be applied later; its record then arrives like any other.
 func (c *Coordinator) HandleResponse(now media.Instant, request *Request, results []Result, err error) {
 	c.now = now
-	c.reads.observeResponse(request, err)
-	c.outage.observeResponse(request.startedAt, now, err)
+	c.reads.observeResponse(now, request, err)
 	if err != nil {
 		c.statistics.FailedRequests++
 	}

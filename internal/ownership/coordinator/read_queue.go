@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/placement"
 )
 
 // The control store serves all nodes in the order of arrival. So that a watched camera of one node does not wait for the
@@ -16,8 +17,9 @@ const (
 	backgroundCameras           = 4096
 	minBackgroundRequestCameras = 32
 	// After a failed request, background reads wait for a time that doubles from retryInterval up to maxRetryInterval.
-	retryInterval    = 100 * time.Millisecond
-	maxRetryInterval = 800 * time.Millisecond
+	retryInterval       = 100 * time.Millisecond
+	maxRetryInterval    = 800 * time.Millisecond
+	slowRequestDuration = 500 * time.Millisecond
 )
 
 // priority orders the changes. Those from priorityActive on are background changes.
@@ -39,6 +41,8 @@ type readQueue struct {
 	openCounts       [priorityCount]int
 	backoff          time.Duration
 	nextBackgroundAt media.Instant
+	// calmAt follows the last slow or failed response.
+	calmAt media.Instant
 }
 
 // getPriority returns the priority of a change for reason.
@@ -108,7 +112,10 @@ func (c *Coordinator) startRead(camera *cameraState) bool {
 	return true
 }
 
-func (q *readQueue) observeResponse(request *Request, err error) {
+func (q *readQueue) observeResponse(now media.Instant, request *Request, err error) {
+	if err != nil || now.Sub(request.startedAt) > slowRequestDuration {
+		q.calmAt = now.Add(placement.StableDuration)
+	}
 	q.openCounts[request.priority]--
 	switch {
 	case err == nil:

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -16,27 +15,6 @@ const (
 	startupTimeout = 2 * time.Second
 	arrivalTimeout = 750 * time.Millisecond
 )
-
-// controlOutage tracks the last period in which the control state did not answer. This process may then have been the one
-// that was cut off, so the silence of others proves nothing.
-type controlOutage struct {
-	endedAt media.Instant
-	// calmAt follows the last slow or failed response.
-	calmAt media.Instant
-	// wasSlow and hasFailed describe the last response.
-	wasSlow, hasFailed bool
-}
-
-// observeResponse takes a series of slow responses for one outage, which the first of them ends.
-func (o *controlOutage) observeResponse(startedAt, now media.Instant, err error) {
-	isSlow := now.Sub(startedAt) > sealTimeout/2
-	if err == nil && (o.hasFailed || isSlow && !o.wasSlow) {
-		o.endedAt = now
-	}
-	if o.wasSlow, o.hasFailed = isSlow, err != nil; o.wasSlow || o.hasFailed {
-		o.calmAt = now.Add(placement.StableDuration)
-	}
-}
 
 // getRecoveryTime returns the time from which a process outside current may replace it, or media.Never. That is once all members have
 // failed, or once the only survivor has taken over no camera for recoveryDelay. appliedAt is when this process learned of current.
@@ -51,10 +29,9 @@ func (c *Coordinator) getRecoveryTime(current record.Configuration, appliedAt me
 		return media.Never
 	case len(survivors) > 0:
 		deadline = max(stoppedAt, c.index.takenOverAt[survivors[0].Info.ID]).Add(recoveryDelay)
-	default:
-		if sealDeadline := c.getSealDeadline(current.ListMembers(), appliedAt, 0); sealDeadline != media.Never {
-			deadline = max(deadline, sealDeadline)
-		}
+	}
+	if since := c.getSecondSilenceTime(current.ListMembers(), appliedAt); since != media.Never {
+		deadline = max(deadline, c.getSealDeadline(since))
 	}
 	if !c.view.IsComplete() {
 		deadline = max(deadline, min(c.startedAt.Add(startupTimeout), c.view.GetLastArrivalTime().Add(arrivalTimeout)))

@@ -60,8 +60,8 @@ func (c *Coordinator) getAbandonTime(camera *cameraState) media.Instant {
 		}
 	}
 	// The next configuration could not serve before this deadline, and the silent members may return.
-	if sealDeadline := c.getListedSealDeadline(camera, current); sealDeadline != media.Never {
-		return max(deadline, sealDeadline)
+	if since := c.getSecondSilenceTime(members, camera.epochAppliedAt); since != media.Never {
+		return max(deadline, c.getSealDeadline(since))
 	}
 	return deadline
 }

@@ -161,34 +161,33 @@ func (c *Coordinator) requestSeals(camera *cameraState) {
 	}
 }
 
-// getSealDeadline returns when a configuration that has not ended moves to Record.Unsealed, or media.Never: sealTimeout after two of
-// the members in unsealed fell silent, or after requestedAt, if that is not zero.
-func (c *Coordinator) getSealDeadline(unsealed []mesh.Member, appliedAt, requestedAt media.Instant) media.Instant {
-	silenceTimes := []media.Instant{media.Never, media.Never}
-	for _, member := range unsealed {
-		silenceTimes = append(silenceTimes, c.getSilenceTime(member, appliedAt))
+// getSecondSilenceTime returns since when two of members have been silent, or media.Never. Their configuration cannot end meanwhile.
+func (c *Coordinator) getSecondSilenceTime(members []mesh.Member, appliedAt media.Instant) media.Instant {
+	times := []media.Instant{media.Never, media.Never}
+	for _, member := range members {
+		times = append(times, c.getSilenceTime(member, appliedAt))
 	}
-	slices.Sort(silenceTimes)
-	since := silenceTimes[1]
-	if requestedAt != 0 {
-		since = min(since, requestedAt)
-	}
-	switch {
-	case since == media.Never:
+	slices.Sort(times)
+	return times[1]
+}
+
+// getSealDeadline returns when a configuration moves to Record.Unsealed if its seals have been missing from the time since, or
+// media.Never. A process that misses most voters is the one that is cut off, even if it reaches the control state, and after that its
+// links return one by one.
+func (c *Coordinator) getSealDeadline(since media.Instant) media.Instant {
+	if since == media.Never || c.votersReachedAt == media.Never {
 		return media.Never
-	case c.view.ReachesMajority():
-		return since.Add(sealTimeout)
-	default: // The mesh reconnects later than the control state.
-		return max(since.Add(sealTimeout), c.outage.endedAt.Add(recoveryDelay))
 	}
+	return max(since.Add(sealTimeout), c.votersReachedAt.Add(recoveryDelay))
 }
 
 // getListedSealDeadline is getSealDeadline for the camera's current configuration, or one in Record.Previous.
 func (c *Coordinator) getListedSealDeadline(camera *cameraState, listed record.Configuration) media.Instant {
-	if listed == camera.record.Configuration {
-		return c.getSealDeadline(c.listUnsealedMembers(camera, listed), camera.epochAppliedAt, 0)
+	since := c.getSecondSilenceTime(c.listUnsealedMembers(camera, listed), camera.epochAppliedAt)
+	if listed != camera.record.Configuration && camera.firstSealRequestAt != 0 {
+		since = min(since, camera.firstSealRequestAt)
 	}
-	return c.getSealDeadline(c.listUnsealedMembers(camera, listed), camera.epochAppliedAt, camera.firstSealRequestAt)
+	return c.getSealDeadline(since)
 }
 
 // shouldUpdateLists reports whether this process commits updateLists although nothing else changes.

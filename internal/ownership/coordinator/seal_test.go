@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,33 @@ func TestTwoUnreachableMembersAreReplacedUnsealedUntilOneReturns(t *testing.T) {
 		c.setStopped(false, lost[0])
 		c.runUntil(func() bool { return !c.stored.HasUnendedConfigurations() })
 	}
+}
+
+// The control state may answer a minority whose mesh is cut, or has yet to reconnect.
+func TestMinorityReplacesNoMembersThatItMisses(t *testing.T) {
+	for _, minority := range [][]mesh.NodeID{{3, 4}, {4, 5}} {
+		c := newTestCluster(t, 5)
+		c.demand = 0
+		for _, inside := range minority {
+			for outside := range mesh.NodeID(5) {
+				if !slices.Contains(minority, outside+1) {
+					c.cutLink(inside, outside+1)
+				}
+			}
+		}
+		c.runFor(20 * time.Second)
+		assert.EqualValues(t, 1, c.getServing().Owner.Node)
+		assert.Zero(t, c.getNode(3).Statistics().Changes[ReasonTakeover]+c.getNode(4).Statistics().Changes[ReasonTakeover]+
+			c.getNode(5).Statistics().Changes[ReasonTakeover])
+	}
+}
+
+func TestSealTimeoutStartsAgainWhenMostVotersReturn(t *testing.T) {
+	c := newTestCluster(t, 7)
+	c.setStopped(true, 1, 2, 3, 4)
+	c.runFor(10 * time.Second)
+	c.setStopped(false, 4)
+	assert.InDelta(t, recoveryDelay.Seconds(), c.runUntilCommitted().Seconds(), 0.1, "the other links may be about to reconnect")
 }
 
 func TestRevocationSucceedsOnceTwoMembersHaveSealed(t *testing.T) {
