@@ -20,6 +20,8 @@ const (
 type copyState struct {
 	// unsynced holds the frames that the owner has appended and that are not durable, in the order appended.
 	unsynced []unsyncedFrame
+	// copiesDueAt is at most the time at which the first of them needs repeatSecondCopies.
+	copiesDueAt media.Instant
 	// lastStoringMember is that of storingFollower. It outlasts the epoch.
 	lastStoringMember mesh.Member
 	// reportedAt starts the wait for a commit report.
@@ -96,6 +98,7 @@ func (r *Replicator) retainUnsynced(now media.Instant, s *stream, frame *media.F
 	if len(s.followers) > 1 && r.memory.fitsUnsynced(getFrameBytes(frame)) {
 		s.unsynced = append(s.unsynced, unsyncedFrame{*frame, storingNode, now})
 		r.memory.unsyncedBytes += getFrameBytes(frame)
+		s.copiesDueAt = min(s.copiesDueAt, r.getOverdueTime(&s.unsynced[len(s.unsynced)-1]))
 		return
 	}
 	if r.effects.expired = append(r.effects.expired, *frame); storingNode == 0 {
@@ -115,15 +118,26 @@ func (r *Replicator) releaseSettled(s *stream) {
 	})
 }
 
+func (r *Replicator) getOverdueTime(frame *unsyncedFrame) media.Instant {
+	if frame.storingNode == 0 {
+		return 0
+	}
+	return frame.requestedAt.Add(r.config.CommitInterval + syncAllowance)
+}
+
 // repeatSecondCopies sends the storing follower the frames that no follower was asked for, or that the other has not synced in time.
 // The storing follower counts as slow if it is itself behind the owner's disk.
 func (r *Replicator) repeatSecondCopies(now media.Instant, s *stream) {
+	if now < s.copiesDueAt {
+		return
+	}
 	f := s.storingFollower
+	s.copiesDueAt = media.Never
 	for index := range s.unsynced {
 		frame := &s.unsynced[index]
-		isOverdue := now.Sub(frame.requestedAt) >= r.config.CommitInterval+syncAllowance
-		switch {
-		case !isOverdue && frame.storingNode != 0 || s.ledger.synced[copySecond].Contains(frame.Sequence):
+		overdueAt := r.getOverdueTime(frame)
+		switch s.copiesDueAt = min(s.copiesDueAt, overdueAt); {
+		case now < overdueAt || s.ledger.synced[copySecond].Contains(frame.Sequence):
 		case frame.storingNode == f.member.Node:
 			if s.ledger.synced[copyOwner].Contains(frame.Sequence) {
 				f.markSlow(now)
@@ -153,7 +167,7 @@ func (r *Replicator) continueLedger(s *stream) {
 		}
 		return
 	}
-	s.ledger.synced[copySecond] = nil
+	s.ledger.synced[copySecond], s.copiesDueAt = nil, 0
 	for index := range s.unsynced {
 		s.unsynced[index].storingNode = 0
 		retained.AddSequence(s.unsynced[index].Sequence)
