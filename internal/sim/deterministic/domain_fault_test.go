@@ -19,17 +19,55 @@ type domainFault struct {
 	start func(s *Simulation, nodes []*node) (end func())
 }
 
+// The last two of domainFaults need a quorum.
 var domainFaults = []domainFault{
 	{"pause", (*Simulation).pauseNodes},
 	{"isolate", func(s *Simulation, nodes []*node) func() { return s.isolateNodes(nodes...) }},
 	{"false suspicion", func(s *Simulation, nodes []*node) func() { return applyToNodes(nodes, s.loseHeartbeats) }},
 	{"kill", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, false) }},
 	{"power loss", func(s *Simulation, nodes []*node) func() { return s.killNodes(nodes, true) }},
+	{"mesh port blocked", (*Simulation).blockMeshPort},
+	{"outbound links cut", func(s *Simulation, nodes []*node) func() {
+		outbound, _ := s.listLinksFrom(nodes)
+		return s.cutLinks(outbound...)
+	}},
+	{"inbound links cut", func(s *Simulation, nodes []*node) func() {
+		_, inbound := s.listLinksFrom(nodes)
+		return s.cutLinks(inbound...)
+	}},
+	{"link to another domain cut", func(s *Simulation, nodes []*node) func() {
+		others := s.filterNodes(func(n *node) bool { return n.getDomain() != nodes[0].getDomain() })
+		return s.cutBetween(nodes, s.listDomainNodes(others[s.random.IntN(len(others))]))
+	}},
 	{"full disks", func(_ *Simulation, nodes []*node) func() { return fillDisks(nodes) }},
 	{"drain", func(_ *Simulation, nodes []*node) func() { return drainNodes(nodes) }},
 	{"graceful restart", func(_ *Simulation, nodes []*node) func() {
 		return applyToNodes(nodes, func(n *node) func() { n.stopGracefully(n.startProcess); return func() {} })
 	}},
+}
+
+func (s *Simulation) listDomainNodes(n *node) []*node {
+	return s.filterNodes(func(other *node) bool { return other.getDomain() == n.getDomain() })
+}
+
+// Nobody waits for an unwatched camera, so its takeover is damped, and only its acknowledgements must resume.
+func TestRandomDomainFaultsWithoutQuorumKeepUnwatchedCamerasRecording(t *testing.T) {
+	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+		for _, c := range s.cameras {
+			c.viewer.setAway(true)
+			c.viewer.subscription.After = media.SeriesSequences{}
+		}
+		s.runFor(12 * time.Second)
+		restoreQuorum := raiseCounters(&s.control.outages)
+		s.runFor(s.drawDuration(0, 2*quorumTimeout))
+		f, target := domainFaults[s.random.IntN(len(domainFaults)-2)], s.drawMembers(1)[0]
+		s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
+		end := f.start(s, s.listDomainNodes(target))
+		s.runFor(8 * time.Second)
+		assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
+		end()
+		restoreQuorum()
+	})
 }
 
 // Each seed fails one domain at a time, three times.
@@ -50,7 +88,7 @@ func TestRandomDomainFaultsWithoutQuorumCauseNoGap(t *testing.T) {
 		restoreQuorum := raiseCounters(&s.control.outages)
 		s.runFor(s.drawDuration(0, 2*quorumTimeout))
 		for count := 0; count < 3 && s.findLostMember() == nil; count++ {
-			requireLiveDuringFault(t, s, domainFaults[:6])
+			requireLiveDuringFault(t, s, domainFaults[:len(domainFaults)-2])
 			s.runFor(s.drawDuration(time.Second, 3*time.Second))
 		}
 		restoreQuorum()
@@ -82,7 +120,7 @@ func requireLiveDuringFault(t *testing.T, s *Simulation, kinds []domainFault) {
 	members := s.drawCamera().getMemberNodes()
 	f, target := kinds[s.random.IntN(len(kinds))], members[max(0, s.random.IntN(len(members)+1)-1)]
 	s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
-	end := f.start(s, s.filterNodes(func(n *node) bool { return n.getDomain() == target.getDomain() }))
+	end := f.start(s, s.listDomainNodes(target))
 	s.runFor(s.drawDuration(2*time.Second, 4*time.Second))
 	require.NoError(t, s.findDegradedCamera(s.now.Add(-time.Second)), "during the fault %q", f.name)
 	assert.LessOrEqual(t, s.countPendingFrames(), len(s.cameras)*int(3*time.Second/frameInterval), "during the fault %q", f.name)
@@ -108,7 +146,7 @@ func TestRandomFaultDuringAPlannedChangeCausesNoGap(t *testing.T) {
 			s.runFor(time.Millisecond)
 		}
 		s.runFor(s.drawDuration(0, []time.Duration{50 * time.Millisecond, time.Second}[s.random.IntN(2)]))
-		requireLiveDuringFault(t, s, domainFaults[:5])
+		requireLiveDuringFault(t, s, domainFaults[:len(domainFaults)-3])
 		endChange()
 		s.runFor(3 * time.Second)
 	})

@@ -23,6 +23,7 @@ var memberFaults = []fault{
 	{"suspect each owner", 4, (*Simulation).suspectEachOwner},
 	{"members suspect each other", 4, (*Simulation).loseMemberHeartbeats},
 	{"cut links between members", 3, (*Simulation).cutMemberLinks},
+	{"block the mesh port", 3, func(s *Simulation, _ *node) func() { return s.blockMeshPort(s.drawMembers(1 + s.random.IntN(2))) }},
 	{"stall lanes between members", 3, (*Simulation).stallMemberLanes},
 	{"fault at the next promise", 6, (*Simulation).failNextPromiser},
 	{"fault without quorum", 6, (*Simulation).failWithoutQuorum},

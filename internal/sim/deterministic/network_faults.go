@@ -37,6 +37,30 @@ func (s *Simulation) isolateNodes(isolated ...*node) (heal func()) {
 	return s.cutLinks(links...)
 }
 
+// listLinksFrom returns the links from each of senders to each other node, and the reverse ones.
+func (s *Simulation) listLinksFrom(senders []*node) (outbound, inbound []*link) {
+	for _, inside := range senders {
+		for _, outside := range s.filterNodes(func(n *node) bool { return !slices.Contains(senders, n) }) {
+			outbound, inbound = append(outbound, inside.getLink(outside)), append(inbound, outside.getLink(inside))
+		}
+	}
+	return outbound, inbound
+}
+
+// blockMeshPort cuts nodes off from the others' mesh, and leaves them the control store.
+func (s *Simulation) blockMeshPort(nodes []*node) (heal func()) {
+	outbound, inbound := s.listLinksFrom(nodes)
+	var ends []func()
+	for _, l := range slices.Concat(outbound, inbound) {
+		counters := []*int{&l.heartbeatLosses}
+		for index := range l.lanes {
+			counters = append(counters, &l.lanes[index].stalls)
+		}
+		ends = append(ends, raiseCounters(counters...), func() { s.cutLinks(l)() })
+	}
+	return combineEnds(ends...)
+}
+
 // stallLane holds back one connection while the heartbeats go on.
 func (s *Simulation) stallLane(n *node) func() {
 	l := n.getLink(s.drawOtherNode(n))
