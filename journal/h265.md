@@ -71,6 +71,11 @@ x265's default keyframe is a CRA picture, whose RASL pictures refer to the GOP b
 A decoder derives a CRA picture's order count from the pictures before it, so after a gap it may misorder or drop pictures. An export starts a new file there. RTSP and
 `fieldcam replay` are not evidence, and send a BLA picture.
 
+## MP4
+
+An `hvc1` entry should be the only place of the parameter sets. The export also leaves them in the keyframes, because the samples are the recorded bytes, and a PPS may change
+within a GOP. ffmpeg, Firefox and VLC 3 played such files, also with a change of size, Main 10 and RADL pictures. Apple's and Microsoft's players were not at hand.
+
 ## Wrong guesses
 
 - Chromium refuses an unsupported configuration with `OperationError`, not with `NotSupportedError`. The player now takes any error before the first

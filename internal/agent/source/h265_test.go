@@ -170,6 +170,16 @@ func TestCodecMayChangeWithinAnInput(t *testing.T) {
 	}
 }
 
+func TestSourceWithBothCodecsIsReadAsH264(t *testing.T) {
+	options := "-map 0 -map 0 " + videoforms.BuildH265Options("open-gop=0") + "-c:v:1 libx264"
+	for _, test := range []struct{ name, options string }{{"clip.mp4", ""}, {"clip.ts", ""}, {"clip.ts", " -program st=0 -program st=1"}} {
+		path, _ := encodeClip(t, test.name, options+test.options)
+		frames := readClipFrames(t, path)
+		require.Len(t, frames, 10, test)
+		require.Equal(t, media.CodecH264, frames[0].Codec, test)
+	}
+}
+
 // readH265Config returns the content of the hvcC box of a clip, with further bytes, and the frames of the clip.
 func readH265Config(t testing.TB) (config []byte, frames []*timedFrame) {
 	_, clip := encodeClip(t, "clip.mp4", buildH265ClipOptions("open-gop=0")+"-tag:v hvc1")

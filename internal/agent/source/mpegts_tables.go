@@ -51,7 +51,8 @@ type programTables struct {
 	// unread has the numbers of the programs whose map has not been read.
 	unread map[uint16]bool
 	// selected is the number of the program that is read, or zero.
-	selected uint16
+	selected      uint16
+	selectedCodec media.VideoCodec
 	// err says why the programs that have been read are unusable.
 	err error
 }
@@ -100,7 +101,7 @@ func hasValidChecksum(section []byte) bool {
 func (t *programTables) addSection(section []byte) tsProgram {
 	number, entries := binary.BigEndian.Uint16(section[sectionLengthEnd:]), section[sectionHeaderSize:]
 	if section[0] == associationTable && !bytes.Equal(entries, t.association) {
-		*t = programTables{sections: map[uint16][]byte{}, association: entries, unread: map[uint16]bool{}, selected: t.selected}
+		*t = programTables{sections: map[uint16][]byte{}, association: entries, unread: map[uint16]bool{}, selected: t.selected, selectedCodec: t.selectedCodec}
 		for ; len(entries) >= 4; entries = entries[4:] {
 			if number := binary.BigEndian.Uint16(entries); number != 0 {
 				t.unread[number] = true
@@ -111,12 +112,17 @@ func (t *programTables) addSection(section []byte) tsProgram {
 			t.selected = 0
 		}
 	}
-	if section[0] != programMapTable || t.selected != 0 && t.selected != number {
+	if section[0] != programMapTable {
 		return tsProgram{}
 	}
+	isFirstMap := t.unread[number]
 	delete(t.unread, number)
 	program, err := parseProgramMap(entries)
-	if t.selected = number; err != nil {
+	// A program with H.264 is preferred to one with H.265.
+	if t.selected != 0 && t.selected != number && (!isFirstMap || err != nil || program.videoCodec >= t.selectedCodec) {
+		return tsProgram{}
+	}
+	if t.selected, t.selectedCodec = number, program.videoCodec; err != nil {
 		t.selected = 0
 	}
 	if t.err == nil || !errors.Is(err, errNoVideo) {
