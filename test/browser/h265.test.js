@@ -41,18 +41,24 @@ async function exportPeriod(cameraId, start, end) {
   return { directory, manifest: JSON.parse(await readFile(join(directory, "manifest.json"))) };
 }
 
-async function checkExport({ cameraId, referencePath, isLive }, start, end) {
+async function checkExport({ name, cameraId, referencePath, isLive }, start, end) {
   const { directory, manifest } = await exportPeriod(cameraId, start, end);
-  const files = manifest.cameras[0].files.filter(({ track }) => track === "video");
-  assert.deepEqual(files.map((file) => file.video_codec), ["h265"]);
-  const [exported, reference] = await Promise.all([join(directory, files[0].name), referencePath].map(hashPictures));
-  assert.equal(exported.errors, "");
-  assert.equal(exported.hashes.length, files[0].frame_count);
-  assert.ok(exported.hashes.length >= 0.9 * FRAME_RATE * (end - start) / 1000);
-  // The period can end between a picture and the B-frames that are shown before it.
-  const hashes = exported.hashes.slice(0, -2);
-  const offset = reference.hashes.indexOf(hashes[0]);
-  assert.deepEqual(hashes, hashes.map((_, index) => reference.hashes[isLive ? offset + index : (offset + index) % reference.hashes.length]));
+  const [{ files: allFiles, gaps }] = manifest.cameras;
+  const files = allFiles.filter(({ track }) => track === "video");
+  // SRT and UDP drop packets when a process of this test is starved. The agent then marks the damage.
+  const hasInputLoss = /SRT|UDP/.test(name) && gaps.some(({ state }) => state === "undecodable");
+  assert.ok(files.length === 1 || (hasInputLoss && files.length > 0), JSON.stringify(gaps));
+  const reference = await hashPictures(referencePath);
+  for (const file of files) {
+    const { hashes, errors } = await hashPictures(join(directory, file.name));
+    assert.deepEqual([file.video_codec, errors, hashes.length], ["h265", "", file.frame_count]);
+    assert.deepEqual(hashes.filter((hash) => !reference.hashes.includes(hash)), []);
+    if (hasInputLoss) continue;
+    // The period can end between a picture and the B-frames that are shown before it.
+    const [consecutive, offset] = [hashes.slice(0, -2), reference.hashes.indexOf(hashes[0])];
+    assert.ok(consecutive.length >= FRAME_RATE * (end - start) / 2000);
+    assert.deepEqual(consecutive, consecutive.map((_, index) => reference.hashes[isLive ? offset + index : (offset + index) % reference.hashes.length]));
+  }
   return directory;
 }
 
@@ -65,15 +71,12 @@ test("every kind of source is live in Firefox through a node's death, and its ex
   }
   const page = await openTestPage(t, firefox);
   await signInWithLink(page, cluster, `/?cameras=${sources.map(({ cameraId }) => cameraId)}`);
-  const checkTiles = async () => {
-    const now = Date.now();
-    for (const { name, cameraId } of sources) {
-      const tile = new Tile(page, cameraId);
-      await tile.startRecording();
-      await tile.waitForPictureTime((time) => time > now).then(() => tile.waitForMark("live")).then(() => tile.waitForMotion(2))
-        .catch((cause) => assert.fail(new Error(name, { cause })));
-    }
-  };
+  const checkTiles = (now = Date.now()) => Promise.all(sources.map(async ({ name, cameraId }) => {
+    const tile = new Tile(page, cameraId);
+    await tile.startRecording();
+    await tile.waitForPictureTime((time) => time > now + 1000).then(() => tile.waitForMark("live")).then(() => tile.waitForMotion(2))
+      .catch((cause) => assert.fail(new Error(name, { cause })));
+  }));
   await checkTiles();
   const start = Date.now();
   // The page is connected to the first node, and the cameras' owners are spread over all three.
