@@ -43,12 +43,16 @@ const messageLossRatio = 0.3
 // RunMemberSeed is RunSeed for clusters in which every camera can have three members. It adds memberFaults and siteFaults,
 // and in some seeds unwatched cameras or the scenario of RunUploadSeed.
 func RunMemberSeed(seed uint64, trace io.Writer) (Summary, error) {
-	s := newSimulation(drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 5)), trace))
+	random := rand.New(rand.NewPCG(seed, 5))
+	config := drawMemberConfig(seed, random, trace)
+	// The backlog of an on-demand camera would take minutes to pass the small memory limit.
+	isOnDemand := config.MemoryLimitBytes == 0 && random.IntN(8) == 0
+	s := newSimulation(config)
 	kinds := slices.Concat(faults, memberFaults, memberFaults)
 	if s.config.DomainCount > 0 {
 		kinds = append(kinds, siteFaults...)
 	}
-	if s.drawBool(0.1) {
+	if isOnDemand {
 		return s.runUploadScenario(kinds)
 	}
 	s.writeTrace("%+v", s.config)
