@@ -167,6 +167,8 @@ func (c *camera) sendSessionPackets(session *session) {
 	}
 	// An ack must cover every datagram that arrived before its time, or the agent takes the rest for lost.
 	switch s := c.shard; {
+	case s.isPartitioned: // An ack would keep the agent from a node that can serve it.
+		c.deadline = s.now
 	case !c.isDeferred:
 		c.deadline = min(c.deadline, session.sendPackets(s.now))
 	case s.batch.hasPassed(c.id):

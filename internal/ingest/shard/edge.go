@@ -58,8 +58,12 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		}
 	case isUnfitEdge && header.Type == wire.TypeData && kind == mesh.KindUrgentUplink:
 		// This node's acks since the partition, or its late ones, have postponed the agent's timeout.
-		s.group.CountDrops(DropNoOwner, 1)
 		s.sendReset(&d, wire.ResetPartitioned, 0)
+		if s.isPartitioned && e.hasSession(header.Session) { // The other nodes may only be stalled.
+			s.forwardDatagram(s.self.Node, kind, &d)
+		} else {
+			s.group.CountDrops(DropNoOwner, 1)
+		}
 	case handler == 0 || isUnfitEdge:
 		s.group.CountDrops(DropNoOwner, 1)
 	case kind == mesh.KindUplink && len(d.data) > wire.HelloSize && hasSocketBacklog:

@@ -221,6 +221,25 @@ func TestPartitionedOwnerAcceptsRelayedDataOfItsSession(t *testing.T) {
 	assert.Contains(t, c.published, sequence)
 }
 
+func TestPartitionedOwnerKeepsDirectDataAndAnswersOnlyWithAReset(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand, c.edge = media.DemandWatched, c.owner
+	agent := c.connectAgent()
+	agent.streamFor(batchInterval)
+	c.partitioned = c.owner
+	c.runFor(PollInterval)
+	sequence := agent.sendKeyframe()
+	c.runFor(batchInterval)
+	require.NotEmpty(t, c.replies)
+	for _, reply := range c.replies {
+		_, err := wire.ParseReset(reply)
+		assert.NoError(t, err)
+	}
+	c.partitioned = nil
+	c.runFor(10 * PollInterval)
+	assert.Contains(t, c.published, sequence)
+}
+
 func TestPartitionedNodeSendsAWatchedCameraElsewhere(t *testing.T) {
 	c := newTestCluster(t)
 	c.demand = media.DemandWatched
