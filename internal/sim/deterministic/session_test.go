@@ -94,3 +94,30 @@ func TestEpochIsRaisedAboveTheOneThatTheAgentHasSeen(t *testing.T) {
 	requireRecovery(t, s)
 	assert.Greater(t, s.cameras[0].getRecord().Epoch, used.highestEpoch)
 }
+
+// The two members that are cut off can take over by a promise, so the rule must hold in their later epochs too.
+func TestUnsealedConfigurationStopsAProvisionalDevice(t *testing.T) {
+	for _, roles := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+		s := startThreeMemberCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
+		c, clone := s.cameras[0], newAgent(s.cameras[0])
+		members := c.getMemberNodes()
+		reconnect := raiseCounters(&c.agent.outages)
+		clone.onlyEdge = members[roles[0]]
+		s.runFor(2 * shard.ConnectedTimeout)
+		clone.startRun()
+		s.runFor(10 * time.Second)
+		require.Less(t, clone.core.PendingFrames(), int(2*time.Second/frameInterval))
+
+		heal := s.isolateNodes(members[roles[0]], members[roles[1]])
+		reconnect()
+		s.runFor(2 * time.Second)
+		require.EqualValues(t, 1, s.summary.UnsealedEpochs)
+		pendingCount := clone.core.PendingFrames()
+		s.runFor(10 * time.Second)
+		assert.Equal(t, pendingCount+int(10*time.Second/frameInterval), clone.core.PendingFrames(), "roles %v", roles)
+		assert.True(t, c.agent.core.Status(s.now).Connected, "roles %v", roles)
+		clone.killRun(false)
+		heal()
+		requireRecovery(t, s)
+	}
+}
