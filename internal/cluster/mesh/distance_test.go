@@ -79,27 +79,3 @@ func TestReportsOfTheOwnDomainDecideWhetherANodeIsReachable(t *testing.T) {
 		assert.Equal(t, test.expected, test.reports.findNode(9).Reachable, name)
 	}
 }
-
-func TestOnlyAQueueToAllNodesOfAnotherSiteMarksItsLink(t *testing.T) {
-	var nodes []control.NodeInfo
-	for index, domain := range []string{"a", "a", "b", "b", "c", "c"} {
-		nodes = append(nodes, control.NodeInfo{ID: NodeID(index + 1), FailureDomain: domain})
-	}
-	for name, test := range map[string]struct {
-		queuedNodes []NodeID
-		expected    []string
-	}{"one site": {[]NodeID{3, 4}, []string{"b"}}, "one node of each": {[]NodeID{3, 5}, nil}, "this node is slow": {[]NodeID{2, 3, 4, 5, 6}, nil}} {
-		congestion := map[NodeID]Congestion{2: {}, 3: {}, 4: {}, 5: {}, 6: {}}
-		for _, node := range test.queuedNodes {
-			congestion[node] = Congestion{Delay: congestedQueueDelay}
-		}
-		assert.Equal(t, test.expected, listQueuedSites(nodes[0], nodes, congestion), name)
-	}
-	var link siteCongestion
-	for tick := range 3 * congestedAfterTicks {
-		link.observeTick(tick%congestedAfterTicks != 0)
-	}
-	assert.Zero(t, link.remainingTicks, "brief queues")
-	link.observeTick(true)
-	assert.Equal(t, congestedTicks, link.remainingTicks)
-}

@@ -88,7 +88,6 @@ func (m *Mesh) runTick() {
 			p.advanceTick()
 		}
 	}
-	m.classifySiteLinks()
 	// Takeovers wait for every node's suspicion, so it goes out in the same tick.
 	m.publishView()
 	m.sendHeartbeats()

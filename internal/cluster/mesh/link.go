@@ -27,7 +27,6 @@ type peerRole struct {
 	isLocal, isPermanent, isVoter bool
 	// isInSameDomain and isInOtherDomain are both false unless both nodes declare a domain.
 	isInSameDomain, isInOtherDomain bool
-	domain                          string
 }
 
 // linkSession is one period in which a link is open.

@@ -36,9 +36,8 @@ type peer struct {
 	laneDelay atomic.Int64
 
 	// Only the heartbeat goroutine uses the fields of this group.
-	slowness   slownessReport
-	congestion siteCongestion
-	published  PeerState
+	slowness  slownessReport
+	published PeerState
 	// startupTicks is the time that remains to a node that has joined while this one runs, until it is first reachable.
 	startupTicks int
 	// reportedOver is the Link over which the peer has been sent this voter's latest nodeReport.

@@ -1,10 +1,7 @@
 package mesh
 
 import (
-	"slices"
 	"time"
-
-	"example.com/fieldcam/internal/cluster/control"
 )
 
 // GetQueueDelay returns by how much the current heartbeat round trip with node exceeds the shortest, or 0 with no link.
@@ -42,55 +39,4 @@ func (m *Mesh) MeasureCongestion() map[NodeID]Congestion {
 		p.mutex.Unlock()
 	}
 	return congestion
-}
-
-// The link to a site is congested once the round trips to all its nodes have had a queue for congestedAfterTicks, which is
-// the time in which rate limits end most shortages. The mark lasts for congestedTicks, because it causes the queue to drain.
-const (
-	congestedQueueDelay = 150 * time.Millisecond
-	congestedAfterTicks = 30
-	congestedTicks      = 600
-)
-
-// siteCongestion is this node's classification of its link to one other site.
-type siteCongestion struct{ queuedTicks, remainingTicks int }
-
-func (c *siteCongestion) observeTick(hasQueue bool) {
-	c.remainingTicks = max(c.remainingTicks-1, 0)
-	if c.queuedTicks++; !hasQueue {
-		c.queuedTicks = 0
-	}
-	if c.queuedTicks >= congestedAfterTicks {
-		c.remainingTicks = congestedTicks
-	}
-}
-
-// listQueuedSites returns the other domains of nodes to which every one of at least two round trips has a queue that no round
-// trip within the domain of self has. One slow node, or a slow self, therefore marks no site.
-func listQueuedSites(self control.NodeInfo, nodes []control.NodeInfo, congestion map[NodeID]Congestion) (sites []string) {
-	delays := map[string][]time.Duration{}
-	for _, node := range nodes {
-		if measured, exists := congestion[node.ID]; exists {
-			delays[node.FailureDomain] = append(delays[node.FailureDomain], measured.Delay)
-		}
-	}
-	own := delays[self.FailureDomain]
-	for site, siteDelays := range delays {
-		if site != "" && len(own) > 0 && len(siteDelays) > 1 && slices.Min(siteDelays)-slices.Min(own) >= congestedQueueDelay {
-			sites = append(sites, site)
-		}
-	}
-	return sites
-}
-
-// classifySiteLinks runs once per tick.
-func (m *Mesh) classifySiteLinks() {
-	current := m.appliedTopology
-	if current.self.FailureDomain == "" {
-		return
-	}
-	queued := listQueuedSites(current.self, current.nodes, m.MeasureCongestion())
-	for _, p := range m.sortedPeers {
-		p.congestion.observeTick(p.role.isLocal && slices.Contains(queued, p.role.domain))
-	}
 }

@@ -37,7 +37,7 @@ func (m *Mesh) SetNodes(nodes []control.NodeInfo) {
 func (t *topology) getRole(node control.NodeInfo) peerRole {
 	isLocal, hasDomains := node.Subcluster == t.self.Subcluster, node.FailureDomain != "" && t.self.FailureDomain != ""
 	return peerRole{
-		isLocal: isLocal, isPermanent: isLocal || node.Voter || t.self.Voter, isVoter: node.Voter, domain: node.FailureDomain,
+		isLocal: isLocal, isPermanent: isLocal || node.Voter || t.self.Voter, isVoter: node.Voter,
 		isInSameDomain:  hasDomains && node.FailureDomain == t.self.FailureDomain,
 		isInOtherDomain: hasDomains && node.FailureDomain != t.self.FailureDomain,
 	}

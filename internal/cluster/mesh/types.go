@@ -58,8 +58,6 @@ type PeerState struct {
 	LatePeers []NodeID
 	// Disconnects rises whenever messages to or from the peer may have been lost.
 	Disconnects uint64
-	// IsLinkCongested is set for a node of this subcluster while the link to its site has, or recently had, a lasting queue.
-	IsLinkCongested bool
 	// IsConnecting is set from the opening of a link on demand until its first round trip, failure or timeout.
 	IsConnecting bool
 	// IsClosed tells an observer that the node has left its list.

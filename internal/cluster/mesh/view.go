@@ -92,7 +92,6 @@ func (m *Mesh) publishView() {
 		state := PeerState{Member: Member{Node: p.node}, IsClosed: true}
 		if p.session.Load() != nil {
 			state = p.getLinkState(m.needsLink(p))
-			state.IsLinkCongested = p.congestion.remainingTicks > 0
 		}
 		if !state.isIdentical(p.published) {
 			m.recordReachability(p, state)
@@ -197,8 +196,7 @@ func notifyObservers(observers []func(PeerState), previous, next []PeerState) {
 // Equals reports whether observers need not be told of a change from s to other.
 func (s PeerState) Equals(other PeerState) bool {
 	return s.Member == other.Member && s.Reachable == other.Reachable && s.Health == other.Health &&
-		s.Disconnects == other.Disconnects && s.IsConnecting == other.IsConnecting &&
-		s.IsLinkCongested == other.IsLinkCongested && slices.Equal(s.Reaches, other.Reaches)
+		s.Disconnects == other.Disconnects && s.IsConnecting == other.IsConnecting && slices.Equal(s.Reaches, other.Reaches)
 }
 
 func (s PeerState) isIdentical(other PeerState) bool {

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
@@ -21,9 +21,16 @@ func (s *Shard) TakeObservations(cameras []controller.Camera) []controller.Camer
 			paths = append(paths, controller.Path{Measurement: m, Edge: controller.NodeID(route.edge), Source: route.endpoint.RemoteAddress()})
 		}
 		if c.isConnected {
+			replica, standby, demand := c.entry.Replica.Node, c.entry.Standby.Node, s.config.Demand(c.id)
+			if standby != 0 && s.replicator.GetStoringNode(c.id) == standby {
+				replica, standby = standby, replica
+			}
+			if !demand.Has(media.DemandWatched) {
+				standby = 0
+			}
 			cameras = append(cameras, controller.Camera{
-				ID: c.id, Replica: controller.NodeID(cmp.Or(s.replicator.GetStoringNode(c.id), c.entry.Replica.Node)),
-				Demand: s.config.Demand(c.id), Status: c.status.Agent, Paths: paths, Duration: s.now.Sub(s.observedAt),
+				ID: c.id, Replica: controller.NodeID(replica), Standby: controller.NodeID(standby),
+				Demand: demand, Status: c.status.Agent, Paths: paths, Duration: s.now.Sub(s.observedAt),
 			})
 		}
 	}

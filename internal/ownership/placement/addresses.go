@@ -57,14 +57,14 @@ func HashCamera(camera media.CameraID) uint32 {
 }
 
 // ListAddresses returns the ingest addresses that the agent of a camera should know, in the order in which it should try
-// them: the owner, the replica, other nodes of the subcluster, and nodes of other subclusters. Neighbors in the list are in
+// them: the members by their roles, other nodes of the subcluster, and nodes of other subclusters. Neighbors in the list are in
 // different failure domains where that is possible. current is nil for a camera that has no record yet.
 func (t *Topology) ListAddresses(camera media.CameraID, current *record.Record) []string {
 	subcluster := t.getDefaultSubcluster(camera)
 	chosen := make([]*control.NodeInfo, 0, MaxAddressedNodes)
 	if current != nil && !current.IsUnplaced {
 		subcluster = current.Subcluster
-		for _, member := range [...]control.NodeID{current.Owner.Node, current.Replica.Node} {
+		for _, member := range [...]control.NodeID{current.Owner.Node, current.Replica.Node, current.Standby.Node} {
 			if index := slices.IndexFunc(t.nodes, func(node *control.NodeInfo) bool { return node.ID == member }); index >= 0 {
 				chosen = appendSpreadNodes(chosen, t.nodes[index:index+1], camera, len(chosen)+1)
 			}

@@ -40,10 +40,14 @@ func TestAddressesStartWithTheMembersAndAlternateDomains(t *testing.T) {
 	topology, useCounts := NewTopology(nodes), map[control.NodeID]int{}
 	for camera := range media.CameraID(1200) {
 		current := &record.Record{Configuration: record.Configuration{Owner: mesh.Member{Node: 26}, Replica: mesh.Member{Node: 30}}}
+		if camera%2 == 0 {
+			current.Standby.Node = 34
+		}
 		current.Subcluster = 2
 		addressed := findAddressedNodes(t, nodes, topology.ListAddresses(camera, current))
 		require.Len(t, addressed, MaxAddressedNodes)
 		require.Equal(t, []control.NodeInfo{nodes[25], nodes[29]}, addressed[:2])
+		require.True(t, !current.HasStandby() || addressed[2].ID == current.Standby.Node)
 		for index, node := range addressed {
 			require.Equal(t, index < MaxAddressedNodes-outsideNodeCount, node.Subcluster == 2)
 			require.Len(t, control.ListDomains(addressed[max(index-2, 0):index+1]), min(index+1, 3))

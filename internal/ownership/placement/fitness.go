@@ -10,8 +10,7 @@ import (
 // Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
 // no better one, so that live video goes on.
 const (
-	penaltyCongestedLink = 1 << iota
-	penaltyStalling
+	penaltyStalling = 1 << iota
 	penaltySameDomain
 	penaltyDraining
 	penaltyDegraded
@@ -65,18 +64,14 @@ func (v *View) markUnsteadyNodes() {
 
 // PartnerPenalty returns the penalty of n as a new replica of owner.
 func (n *Node) PartnerPenalty(owner *Node) int {
-	return n.getArrivalPenalty() + n.getLinkPenalty(owner)
+	return n.getArrivalPenalty() + n.getDomainPenalty(owner)
 }
 
-func (n *Node) getLinkPenalty(owner *Node) int {
-	switch {
-	case n.sharesDomainWith(owner):
+func (n *Node) getDomainPenalty(owner *Node) int {
+	if n.sharesDomainWith(owner) {
 		return penaltySameDomain
-	case n.IsLinkCongested:
-		return penaltyCongestedLink
-	default:
-		return 0
 	}
+	return 0
 }
 
 // IsOnlySlow reports whether the node is degraded or stalling, and has no other reason to give up its cameras.
@@ -96,7 +91,7 @@ const (
 	// UrgencyStreaming leaves an owner or replica that has been slow for long, for a node that has not. A move adds load, and a
 	// stall only delays such a camera's acknowledgements.
 	UrgencyStreaming
-	// UrgencyWatched leaves any slow member, and a congested link, at once.
+	// UrgencyWatched leaves any slow member at once.
 	UrgencyWatched
 )
 
@@ -183,10 +178,7 @@ func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Ur
 	case penalty == penaltyStalling && current.Standby != nil && current.Standby.Penalty() == 0: // Either one accepts a frame.
 		penalty = 0
 	}
-	if penalty += current.Replica.getLinkPenalty(owner); urgency != UrgencyWatched { // It would only congest the next link.
-		penalty &^= penaltyCongestedLink
-	}
-	if penalty == 0 {
+	if penalty += current.Replica.getDomainPenalty(owner); penalty == 0 {
 		return HandOver{}
 	}
 	best := v.ChooseReplica(camera, owner)

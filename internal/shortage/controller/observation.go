@@ -17,10 +17,11 @@ type NodeID uint32
 
 // Camera is what an owner measured of one connected camera since the previous update.
 type Camera struct {
-	ID      media.CameraID
-	Replica NodeID
-	Demand  media.Demand
-	Status  wire.AgentStatus
+	ID media.CameraID
+	// Replica stores the second copy. Standby, unless zero, also gets the frames, as it does while the camera is watched.
+	Replica, Standby NodeID
+	Demand           media.Demand
+	Status           wire.AgentStatus
 	// Paths is often empty at the lowest limit, where packets are over a second apart.
 	Paths []Path
 	// Duration is the time that the counts of Paths cover.
@@ -55,9 +56,9 @@ const (
 	KindEverything Kind = iota
 	// KindSite is the paths that enter the cluster at one site.
 	KindSite
-	// KindSiteLink is the cameras whose owner is at one end of the link between two sites, and whose replica or edge is at the other.
+	// KindSiteLink is the cameras whose owner is at one end of the link between two sites, and whose Replica, Standby or edge is at the other.
 	KindSiteLink
-	// KindNode is the cameras whose owner, replica or edge is one node.
+	// KindNode is the cameras whose owner, Replica, Standby or edge is one node.
 	KindNode
 	// KindCarrier is the paths from one block of addresses.
 	KindCarrier

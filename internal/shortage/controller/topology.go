@@ -81,9 +81,9 @@ func (v viewpoint) carries(scope Scope, camera *Camera, path *Path) bool {
 	case KindSite:
 		return v.sites[path.Edge] == scope.Sites[0]
 	case KindSiteLink:
-		return v.isReachedOver(scope, camera.Replica) || v.isReachedOver(scope, path.Edge)
+		return v.isReachedOver(scope, camera.Replica) || v.isReachedOver(scope, camera.Standby) || v.isReachedOver(scope, path.Edge)
 	case KindNode:
-		return scope.Node == v.self || scope.Node == camera.Replica || scope.Node == path.Edge
+		return scope.Node == v.self || scope.Node == camera.Replica || scope.Node == camera.Standby || scope.Node == path.Edge
 	case KindCarrier:
 		return scope.Addresses.Contains(path.Source.Unmap())
 	default:
