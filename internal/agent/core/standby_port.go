@@ -16,8 +16,8 @@ const (
 	standbySearchDelay = time.Second
 	// standbyHelloLifetime is how long one Hello serves for further alarms. A node keeps it for 5 s.
 	standbyHelloLifetime = 4 * time.Second
-	// earlyHelloInterval limits the Hellos for overdue acks, which each lost ack causes. The successor counts one for a second.
-	earlyHelloInterval = 700 * time.Millisecond
+	// standbyHelloInterval limits each kind of alarm, since a lost ack can cause one. The successor counts one for a second.
+	standbyHelloInterval = 700 * time.Millisecond
 )
 
 // standbyPort is one path's port to the successor.
@@ -36,8 +36,8 @@ type successor struct {
 	// hello has a nil Initiator until the first alarm.
 	hello pendingHello
 	// isMissingAcks is the latest result of bond.Sender.MissesAllAcks.
-	isMissingAcks    bool
-	nextEarlyHelloAt media.Instant
+	isMissingAcks                      bool
+	nextEarlyHelloAt, nextStallHelloAt media.Instant
 }
 
 func (c *Core) startStandbySearches(startAt media.Instant) {
@@ -110,15 +110,17 @@ func (c *Core) handleStandbyReply(now media.Instant, path int, port bond.PortInd
 // owner's heartbeats become late, and on each path once all have stalled. It requires a session.
 func (c *Core) buildStandbyHello(now media.Instant, buffer []byte) (Datagram, bool) {
 	s := &c.successor
-	if isMissingAcks := c.sender.MissesAllAcks(); isMissingAcks != s.isMissingAcks {
-		s.isMissingAcks = isMissingAcks
+	isMissingAcks := c.sender.MissesAllAcks()
+	if isMissingAcks && !s.isMissingAcks && now >= s.nextStallHelloAt {
+		s.nextStallHelloAt = now.Add(standbyHelloInterval)
 		for index := range c.paths {
-			c.paths[index].standby.helloDue = isMissingAcks
+			c.paths[index].standby.helloDue = true
 		}
 	}
+	s.isMissingAcks = isMissingAcks
 	if now >= s.nextEarlyHelloAt && c.sender.IsAckOverdue(now) {
 		if id, exists := c.sender.FindEarliestPath(now, c.hasStandbyPort); exists {
-			c.paths[id].standby.helloDue, s.nextEarlyHelloAt = true, now.Add(earlyHelloInterval)
+			c.paths[id].standby.helloDue, s.nextEarlyHelloAt = true, now.Add(standbyHelloInterval)
 		}
 	}
 	for index := range c.paths {
