@@ -14,25 +14,25 @@ type acceptedFrames struct {
 	held [media.SeriesCount]cache
 	// replicatedUntil is zero for a series whose newest accepted frame is held.
 	replicatedUntil [media.SeriesCount]media.Instant
-	// cachedUntil keeps the history with no reader, for the viewers of a failed site.
-	cachedUntil media.Instant
 }
 
 // PublishAccepted releases a live frame of a watched camera that this node, a member but not the owner, has accepted in epoch.
-// It ignores what Publish ignores.
+// It ignores what Publish ignores, and a camera that nothing reads here, whose frames would displace the GOPs of owned ones.
 func (h *Hub) PublishAccepted(epoch media.Epoch, delivery media.Delivery) {
-	if !delivery.Live || delivery.IsDamaged() {
+	s := h.findStream(delivery.Camera)
+	if s == nil || !delivery.Live || delivery.IsDamaged() {
 		return
 	}
-	now := h.config.Now()
-	s := h.lockStream(delivery.Camera)
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if epoch < s.epoch {
+	switch {
+	case s.upstream == nil:
+	case epoch < s.epoch:
 		h.metrics.staleFrames.Inc()
-		return
+	default:
+		now := h.config.Now()
+		s.addAcceptedEntry(now, newEntry(now, epoch, &delivery))
 	}
-	s.accepted.cachedUntil = now.Add(historyDuration)
-	s.addAcceptedEntry(now, newEntry(now, epoch, &delivery))
 }
 
 func (s *stream) addAcceptedEntry(now media.Instant, added entry) {
@@ -43,10 +43,6 @@ func (s *stream) addAcceptedEntry(now media.Instant, added entry) {
 	case added.Sequence == position:
 		s.setReplicatedUntil(now, series, now.Add(replicatedTimeout))
 	case added.Sequence == position+1:
-		s.appendEntry(added)
-		s.setReplicatedUntil(now, series, now.Add(replicatedTimeout))
-	case s.upstream == nil:
-		s.skipUntil(now, series, added.Sequence-1)
 		s.appendEntry(added)
 		s.setReplicatedUntil(now, series, now.Add(replicatedTimeout))
 	default:

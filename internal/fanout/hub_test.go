@@ -38,7 +38,9 @@ func TestStaleOwnerReachesNoViewer(t *testing.T) {
 		viewer := openViewer(c.Hubs[3], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 5)
 		requireFrames(t, viewer, 0, 0, 5)
+		c.SetLinks(fanouttest.LinkDown, 1, 3) // Node 3 would tell node 1 of the epoch.
 		c.Hubs[3].SetMembers(camera, 2, 2, 0, 0)
+		c.SetLinks(fanouttest.LinkUp, 1, 3)
 		c.PublishFrames(camera, 1, 1, 5, 7)
 		c.PublishFrames(camera, 1, 3, 5, 6)
 		assert.Empty(t, takeItems(viewer))

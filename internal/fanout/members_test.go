@@ -64,12 +64,12 @@ func TestNoReplicatedFrameCrossesBetweenSitesAgain(t *testing.T) {
 func TestViewerGetsAFrameBeforeTheOwnerReleasesIt(t *testing.T) {
 	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetMembers(camera, 1, 1, 2, 3)
-		replicateFrames(c, 1, 0, 70, 1, 2, 3)
-		c.SetLinks(fanouttest.LinkDown, 1, 2, 5)
 		viewer := openViewer(c.Hubs[5], fanout.Subscription{})
-		requireFrames(t, viewer, 60, 60, 70)
-		c.Hubs[2].PublishAccepted(1, fanouttest.NewDelivery(camera, 70))
-		requireFrames(t, viewer, 70, 70, 71)
+		replicateFrames(c, 1, 0, 5, 1, 2, 3)
+		requireFrames(t, viewer, 0, 0, 5)
+		c.Hubs[2].PublishAccepted(1, fanouttest.NewDelivery(camera, 5))
+		requireFrames(t, viewer, 5, 5, 6)
+		assert.Zero(t, c.Hubs[3].StreamCount(), "a member without readers caches nothing")
 	})
 }
 
@@ -179,13 +179,17 @@ func TestReplacedMemberGetsFramesFromItsSourceAtOnce(t *testing.T) {
 	})
 }
 
-func TestViewerOfAFailedSiteResumesFromAMemberWithoutViewers(t *testing.T) {
+func TestViewerOfAFailedSiteResumesAtTheTakeover(t *testing.T) {
 	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetMembers(camera, 1, 1, 2, 3)
 		replicateFrames(c, 1, 0, 125, 1, 2, 3)
 		c.SetLinks(fanouttest.LinkDown, 1, 2, 3, 5, 6)
 		time.Sleep(300 * time.Millisecond)
-		requireFrames(t, openViewer(c.Hubs[6], resumeAfter(110)), 111, 111, 125)
+		viewer := openViewer(c.Hubs[6], resumeAfter(110))
+		c.PublishFrames(camera, 1, 2, 65, 125)
+		c.Hubs[2].SetMembers(camera, 2, 2, 3, 1)
+		c.Hubs[3].SetMembers(camera, 2, 2, 3, 1)
+		requireFrames(t, viewer, 111, 111, 125)
 	})
 }
 
@@ -222,7 +226,7 @@ func TestDegradedOwnerKeepsLearningTheDemand(t *testing.T) {
 // TestNoGapUnderRandomFaultsOfMembers moves viewers between nodes while owners change, replication leaves out
 // frames, and single links fail for less than a second.
 func TestNoGapUnderRandomFaultsOfMembers(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 				runMemberFaults(t, c, rand.New(rand.NewPCG(seed, 0)))

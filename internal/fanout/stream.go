@@ -106,7 +106,7 @@ func (s *stream) updateDemand(now media.Instant) {
 // isObsolete reports whether the stream holds nothing that a new one would lack.
 func (s *stream) isObsolete(now media.Instant) bool {
 	hasEntries := func(c cache) bool { return len(c.entries) > 0 }
-	return s.loadDemand() == 0 && (s.isDeleted || !s.agentConnected && now >= s.lingerUntil && now >= s.accepted.cachedUntil) && s.upstream == nil &&
+	return s.loadDemand() == 0 && (s.isDeleted || !s.agentConnected && now >= s.lingerUntil) && s.upstream == nil &&
 		!slices.ContainsFunc(s.caches[:], hasEntries) && !slices.ContainsFunc(s.accepted.held[:], hasEntries)
 }
 
@@ -117,9 +117,7 @@ func (s *stream) appendEntry(added entry) {
 		return
 	}
 	cached.appendEntry(added)
-	if s.isOwned() || s.upstream != nil {
-		s.meter.observeEntry(&added)
-	}
+	s.meter.observeEntry(&added)
 	s.hub.cachedBytes.Add(added.size())
 	s.serveDownstreams()
 	s.trimCache(added.arrivedAt, cached)
@@ -134,7 +132,7 @@ func (s *stream) wakeCursors() {
 
 // trimCache drops the frames that no viewer can need, and then those that exceed a byte limit.
 func (s *stream) trimCache(now media.Instant, cached *cache) {
-	watched := s.loadDemand() != 0 || now < max(s.watchedUntil, s.accepted.cachedUntil)
+	watched := s.loadDemand() != 0 || now < s.watchedUntil
 	keepsHistory := watched || now < s.lingerUntil
 	limit, minEntryCount := s.hub.config.CacheBytes, 1
 	if !watched {
@@ -181,7 +179,7 @@ func (s *stream) expireUnused(now media.Instant) {
 	s.updateDemand(now)
 	s.updateSource(now)
 	isUnused := s.isDeleted && s.loadDemand() == 0 ||
-		!s.isOwned() && now >= max(s.lingerUntil, s.accepted.cachedUntil) && s.upstream == nil && !s.hasReaderOtherThan(0)
+		!s.isOwned() && now >= s.lingerUntil && s.upstream == nil && !s.hasReaderOtherThan(0)
 	for _, series := range media.SeriesByPriority {
 		if isUnused {
 			s.upstream = nil

@@ -22,10 +22,9 @@ type upstream struct {
 // fetched at once for the viewers of a failed node, would delay the handshakes and the replication that share their connections.
 func (s *stream) subscribeUpstream(now media.Instant, source mesh.NodeID) {
 	for _, series := range media.SeriesByPriority {
-		// A member's history is kept for the viewers who resume next, even if the first is ahead of it.
-		last := s.caches[series].lastSequence
-		if lowest := s.findLowestSent(series); lowest > last && (last == 0 || now >= s.accepted.cachedUntil) {
-			s.skipUntil(now, series, lowest)
+		if lowest := s.findLowestSent(series); lowest > s.caches[series].lastSequence {
+			s.clearCache(series)
+			s.caches[series] = cache{skippedUntil: lowest, newestPicture: now}
 		}
 	}
 	isCurrent := s.accepted.listReplicatedSeries(now).Contains(media.SeriesMain) && s.caches[media.SeriesMain].lastKeyframe != 0
@@ -40,12 +39,6 @@ func (s *stream) isLoading() bool { return s.upstream != nil && s.upstream.loadi
 func (s *stream) clearCache(series media.Series) {
 	s.hub.cachedBytes.Add(-s.caches[series].byteCount)
 	s.caches[series], s.accepted.replicatedUntil[series] = cache{}, 0
-}
-
-// skipUntil empties the cache of series, which then continues after last.
-func (s *stream) skipUntil(now media.Instant, series media.Series, last media.Sequence) {
-	s.clearCache(series)
-	s.caches[series] = cache{skippedUntil: last, newestPicture: now}
 }
 
 // fetchAgain makes the next call of updateSource fetch series from its start, or from the reader that is furthest behind.

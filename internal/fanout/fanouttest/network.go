@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -102,25 +103,30 @@ func (n *Network) deliverMessages(ctx context.Context) {
 }
 
 // GetTransport returns the view that node has of the network.
-func (n *Network) GetTransport(node mesh.NodeID) Transport { return Transport{n, node} }
+func (n *Network) GetTransport(node mesh.NodeID) Transport { return transport{n, node} }
 
-// Transport is one node's fanout.Transport.
-type Transport struct {
+// Transport is the mesh of one node's fan-out and live handler.
+type Transport interface {
+	fanout.Transport
+	Peers() []mesh.PeerState
+}
+
+type transport struct {
 	network *Network
 	node    mesh.NodeID
 }
 
-func (t Transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
+func (t transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
 
-func (t Transport) IsDegraded() bool { return t.network.IsDegraded[t.node].Load() }
+func (t transport) IsDegraded() bool { return t.network.IsDegraded[t.node].Load() }
 
-func (t Transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
+func (t transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
 
-func (t Transport) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
+func (t transport) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 
-func (t Transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
+func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	t.network.mutex.Lock()
 	defer t.network.mutex.Unlock()
 	l := t.network.getLink(t.node, to)
@@ -132,17 +138,17 @@ func (t Transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	return l.state != LinkFull
 }
 
-func (t Transport) OpenLink(mesh.NodeID) {}
+func (t transport) OpenLink(mesh.NodeID) {}
 
-func (t Transport) IsInSameDomain(node mesh.NodeID) bool { return node%NodeCount == t.node%NodeCount }
+func (t transport) IsInSameDomain(node mesh.NodeID) bool { return node%NodeCount == t.node%NodeCount }
 
-func (t Transport) ListNodeStates() []mesh.PeerState { return t.Links() }
+func (t transport) ListNodeStates() []mesh.PeerState { return t.Links() }
 
-func (t Transport) Peers() []mesh.PeerState { return t.Links() }
+func (t transport) Peers() []mesh.PeerState { return t.Links() }
 
-func (t Transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
+func (t transport) IsIsolated() bool { return mesh.IsIsolated(t.Links()) }
 
-func (t Transport) Links() (peers []mesh.PeerState) {
+func (t transport) Links() (peers []mesh.PeerState) {
 	reachable, timely := t.network.listReachable(t.node, suspicionDelay), t.network.listReachable(t.node, lateDelay)
 	for peer := mesh.NodeID(1); peer <= t.network.nodeCount; peer++ {
 		if peer != t.node {
