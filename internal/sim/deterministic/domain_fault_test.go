@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wire"
 )
 
 // domainFault affects the nodes of one failure domain, which have at most one member of each camera.
@@ -149,5 +150,39 @@ func TestRandomFaultDuringAPlannedChangeCausesNoGap(t *testing.T) {
 		requireLiveDuringFault(t, s, domainFaults[:len(domainFaults)-3])
 		endChange()
 		s.runFor(3 * time.Second)
+	})
+}
+
+// An idle camera has no frames in flight, and an agent that restarts no session, so neither shows the members that the owner is gone.
+func TestRandomDomainFaultsLetAnIdleOrRestartedCameraGoLive(t *testing.T) {
+	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+		for _, c := range s.cameras {
+			c.viewer.setAway(true)
+			c.viewer.subscription.After = media.SeriesSequences{}
+			c.setPolicy(wire.UploadPolicy{IsOnDemand: true})
+		}
+		s.runUntil(recoveryTimeout, s.findBusyCamera)
+		restoreQuorum := func() {}
+		if s.drawBool(0.5) {
+			restoreQuorum = raiseCounters(&s.control.outages)
+		}
+		s.runFor(s.drawDuration(0, 2*quorumTimeout))
+		f, target := domainFaults[s.random.IntN(len(domainFaults)-2)], s.drawMembers(1)[0]
+		s.writeTrace("fault %q in the domain of node %d", f.name, target.info.ID)
+		end := f.start(s, s.listDomainNodes(target))
+		s.runFor(s.drawDuration(0, 10*time.Second))
+		wokenAt := s.now
+		for _, c := range s.cameras {
+			if c.viewer.setAway(false); s.drawBool(0.3) {
+				c.killAgent(false)()
+			}
+		}
+		s.runUntil(8*time.Second, func() error { return s.findDegradedCamera(wokenAt) }) // A load balancer may choose failed nodes for seconds.
+		end()
+		restoreQuorum()
+		for _, c := range s.cameras {
+			c.setPolicy(wire.UploadPolicy{})
+		}
+		s.summary.Gaps = [media.SeriesCount]uint64{} // A viewer that joins skips to the newest keyframe.
 	})
 }
