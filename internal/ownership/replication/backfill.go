@@ -12,10 +12,8 @@ import (
 const backfillPause = time.Second
 
 type backfillState struct {
-	// backfill holds the backfill frames that no follower has accepted, in the order of submission. The first backfillSentCount of them
-	// have been sent to the storing follower.
-	backfill          []media.Frame
-	backfillSentCount int
+	// backfill holds the backfill frames that no follower has accepted, in the order of submission.
+	backfill []unsyncedFrame
 	// backfillPauseSweeps counts the sweeps until backfill resumes after dropped frames.
 	backfillPauseSweeps int
 }
@@ -32,9 +30,8 @@ func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
 		!r.isCongested(f, s.selectLiveKind()) && !r.isCongested(f, mesh.KindBackfill)
 }
 
-// submitBackfill sends frame once to each follower that stores while it waits. A frame that is lost on the way is reported as dropped,
-// since the camera still has it.
-func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
+// submitBackfill sends frame once. A frame that is lost on the way is reported as dropped, since the camera still has it.
+func (r *Replicator) submitBackfill(now media.Instant, s *stream, frame media.Frame) error {
 	if s.ledger.unacknowledged.Contains(frame.Sequence) {
 		return nil
 	}
@@ -43,39 +40,50 @@ func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
 		return ErrOverloaded
 	}
 	frame.RetainPayload()
-	s.backfill = append(s.backfill, frame)
+	s.backfill = append(s.backfill, unsyncedFrame{Frame: frame})
 	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.backfillBytes += getFrameBytes(&frame)
-	r.sendBackfill(s)
+	r.sendBackfill(now, s, s.backfill[len(s.backfill)-1:])
 	return nil
 }
 
-func (r *Replicator) sendBackfill(s *stream) {
-	for f := s.storingFollower; f.isSynchronized && s.backfillSentCount < len(s.backfill); s.backfillSentCount++ {
-		r.sendMessage(s, f.member, &message{kind: typeBackfill, frame: s.backfill[s.backfillSentCount]})
+// sendBackfill sends the storing follower those of frames that are unsent, or overdue at the other follower.
+func (r *Replicator) sendBackfill(now media.Instant, s *stream, frames []unsyncedFrame) {
+	f := s.storingFollower
+	for index := range frames {
+		if frame := &frames[index]; f.isSynchronized && frame.storingNode != f.member.Node && now >= r.getOverdueTime(frame) {
+			frame.storingNode, frame.requestedAt = f.member.Node, now
+			r.sendMessage(s, f.member, &message{kind: typeBackfill, frame: frame.Frame})
+		}
 	}
 }
 
-// storeBackfill stores the frame that f has accepted. The lane is ordered, so the frames sent before it were lost.
+// storeBackfill stores the frame that f has accepted. The lane is ordered, so the frames before it were lost, unless some
+// of them are on their way to the other follower.
 func (r *Replicator) storeBackfill(now media.Instant, s *stream, f *follower, accepted media.Sequence) {
-	index := slices.IndexFunc(s.backfill, func(frame media.Frame) bool { return frame.Sequence == accepted })
-	if index < 0 || f != s.storingFollower {
+	index := slices.IndexFunc(s.backfill, func(frame unsyncedFrame) bool { return frame.Sequence == accepted })
+	if index < 0 {
 		return
+	}
+	frame := s.backfill[index].Frame
+	frame.RetainPayload()
+	r.storeOnOwner(now, s, &frame, f.member.Node)
+	if slices.ContainsFunc(s.backfill[:index], func(earlier unsyncedFrame) bool { return earlier.storingNode != f.member.Node }) {
+		copy(s.backfill[1:], s.backfill[:index])
+		s.backfill[0].Frame, index = frame, 0
 	}
 	for _, lost := range s.backfill[:index] {
 		r.dropFrames(s, lost.Sequence.ToRange())
 	}
-	s.backfill[index].RetainPayload()
-	r.storeOnOwner(now, s, &s.backfill[index], f.member.Node)
 	r.releaseBackfill(s, index+1)
 }
 
 // releaseBackfill removes the first count frames of s.backfill.
 func (r *Replicator) releaseBackfill(s *stream, count int) {
 	for index := range count {
-		r.memory.backfillBytes -= getFrameBytes(&s.backfill[index])
+		r.memory.backfillBytes -= getFrameBytes(&s.backfill[index].Frame)
+		r.effects.expired = append(r.effects.expired, s.backfill[index].Frame)
 	}
-	r.effects.expired = append(r.effects.expired, s.backfill[:count]...)
 	clear(s.backfill[:count])
-	s.backfill, s.backfillSentCount = s.backfill[count:], max(0, s.backfillSentCount-count)
+	s.backfill = s.backfill[count:]
 }

@@ -48,7 +48,7 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 	case !s.isServing:
 		return ErrStaleEpoch
 	default:
-		return r.submitBackfill(s, delivery.Frame)
+		return r.submitBackfill(now, s, delivery.Frame)
 	}
 }
 

@@ -133,6 +133,7 @@ func (r *Replicator) sweepOwnedStream(now media.Instant, s *stream, isSettleDue 
 	s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)
 	r.updateStoringFollower(now, s)
 	r.sendPending(now, s)
+	r.sendBackfill(now, s, s.backfill)
 	r.repeatSecondCopies(now, s)
 	r.probeForReports(now, s)
 	if isSettleDue {

@@ -89,8 +89,7 @@ func (r *Replicator) updateStoringFollower(now media.Instant, s *stream) {
 	if r.config.FindHealth(s.storingFollower.member) == nil {
 		s.ledger.synced[copySecond] = nil // Its disk may be lost by the time that the owner has synced.
 	}
-	s.storingFollower, s.lastStoringMember, s.backfillSentCount, s.extentDeadline = chosen, chosen.member, 0, now
-	r.sendBackfill(s)
+	s.storingFollower, s.lastStoringMember, s.extentDeadline = chosen, chosen.member, now
 }
 
 // retainUnsynced takes over the reference of a frame that the owner has appended.
@@ -155,11 +154,14 @@ func (r *Replicator) repeatSecondCopies(now media.Instant, s *stream) {
 // continueLedger carries the unacknowledged frames of the owner's preceding epoch over. If their storing follower is no
 // longer a member, the camera resends those that the owner has not retained.
 func (r *Replicator) continueLedger(s *stream) {
-	s.backfillSentCount = 0
 	retained := media.SequenceSet{}
 	for index := range s.pending {
 		s.pending[index].storingNode = 0
 		retained.AddSequence(s.pending[index].Sequence)
+	}
+	for index := range s.backfill {
+		s.backfill[index].storingNode = 0
+		retained.AddSequence(s.backfill[index].Sequence)
 	}
 	if s.record.HasMember(s.lastStoringMember) {
 		for _, synced := range slices.Clone(s.ledger.synced[copyOwner]) {
@@ -171,9 +173,6 @@ func (r *Replicator) continueLedger(s *stream) {
 	for index := range s.unsynced {
 		s.unsynced[index].storingNode = 0
 		retained.AddSequence(s.unsynced[index].Sequence)
-	}
-	for index := range s.backfill {
-		retained.AddSequence(s.backfill[index].Sequence)
 	}
 	lost := slices.Clone(s.ledger.unacknowledged)
 	for _, sequences := range retained {

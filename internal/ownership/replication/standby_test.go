@@ -149,3 +149,22 @@ func TestStandbyLearnsThatNobodyWatches(t *testing.T) {
 	c.runFor(sweepInterval)
 	assert.Zero(t, c.third.Status(watchedCamera).Demand)
 }
+
+func TestBackfillOnItsWayToASlowReplicaIsNeitherRepeatedNorDropped(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.submitLive(t, 10, 11)
+	c.deliverMessages()
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 0, false)))
+	delayed := c.inFlight
+	c.inFlight, c.second.isStopped = nil, true
+	c.submitLive(t, 11, 12)
+	c.runFor(probeTimeout + sweepInterval)
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 1, false)))
+	c.deliverMessages()
+	require.Len(t, c.third.appended, 1)
+
+	c.inFlight, c.second.isStopped = delayed, false
+	c.syncAndRun(3*sweepInterval, nil)
+	assert.Equal(t, media.SequenceSet{newRange(0, 2), newRange(10, 11)}, c.first.durable)
+	assert.Empty(t, c.first.dropped)
+}

@@ -109,7 +109,7 @@ func (r *Replicator) resumeTransfer(now media.Instant, s *stream, f *follower, a
 	f.isSynchronized = true
 	setStatusField(r, s, &s.IsSynchronized, true)
 	r.resendPending(now, s, f)
-	r.sendBackfill(s)
+	r.sendBackfill(now, s, s.backfill)
 }
 
 // resendPending makes every frame that f has not accepted due, unless it is released. A follower ignores second copies.
