@@ -55,7 +55,7 @@ func BenchmarkGateway(b *testing.B) {
 	video, err := videoforms.RunFFmpeg(b.Context(), strings.Fields("-f lavfi -i testsrc2=size=1280x720:rate=30,noise=alls=12:allf=t -t 4 -c:v libx264 "+
 		"-preset veryfast -profile:v baseline -pix_fmt yuv420p -b:v 1500k -maxrate 1500k -bufsize 1000k -x264-params keyint=60:scenecut=0:aud=1 -f h264 -")...)
 	require.NoError(b, err)
-	for _, protocol := range []string{"rtsp", "rtmps", "srt"} {
+	for _, protocol := range []string{"rtsp", "rtmps", "srt", "whip"} {
 		b.Run(protocol, func(b *testing.B) { measureGateway(b, protocol, video) })
 	}
 }
@@ -156,7 +156,7 @@ func (f *fixture) startLoad(protocol string, video []byte, gateways []*localclus
 		if cameras = append(cameras, camera); protocol == "rtsp" {
 			continue
 		}
-		pushURL, ctx := map[string]string{"rtmps": camera.PushURLs.RTMPS, "srt": camera.PushURLs.SRT}[protocol], f.t.Context()
+		pushURL, ctx := map[string]string{"rtmps": camera.PushURLs.RTMPS, "srt": camera.PushURLs.SRT, "whip": camera.PushURLs.WHIP}[protocol], f.t.Context()
 		encoders.Go(func() {
 			// An encoder that is running resumes at its next keyframe.
 			for wait.Sleep(ctx, gopDuration*time.Duration(index)/time.Duration(*cameraCount)) == nil {
@@ -172,7 +172,14 @@ func (f *fixture) startLoad(protocol string, video []byte, gateways []*localclus
 // pushPictures repeats pictures, the first of which starts with its SPS and PPS, until the connection fails.
 func pushPictures(ctx context.Context, location *url.URL, pictures [][][]byte) error {
 	var writePicture func(time.Duration, [][]byte) error
-	if location.Scheme == "srt" {
+	if location.Scheme == "https" {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var err error
+		if writePicture, err = dialWHIP(ctx, location); err != nil {
+			return err
+		}
+	} else if location.Scheme == "srt" {
 		config := srt.DefaultConfig()
 		config.StreamId, config.Passphrase = location.Query().Get("streamid"), location.Query().Get("passphrase")
 		connection, err := srt.DialWithContext(ctx, "srt", location.Host, config)

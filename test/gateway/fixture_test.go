@@ -110,7 +110,9 @@ func (f *fixture) startRTSPCamera() *demo.RTSPCamera {
 // redirectURL returns pushURL with the port of gateway, as a balancer would choose it.
 func redirectURL(pushURL string, gateway *localcluster.Gateway) *url.URL {
 	location, _ := url.Parse(pushURL)
-	location.Host = map[string]string{"rtmp": gateway.Settings.RTMPListen, "rtmps": gateway.Settings.RTMPSListen, "srt": gateway.Settings.SRTListen}[location.Scheme]
+	location.Host = map[string]string{
+		"rtmp": gateway.Settings.RTMPListen, "rtmps": gateway.Settings.RTMPSListen, "srt": gateway.Settings.SRTListen, "https": gateway.Settings.HTTPSListen,
+	}[location.Scheme]
 	return location
 }
 

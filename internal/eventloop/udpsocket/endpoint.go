@@ -34,6 +34,11 @@ func (e *Endpoint) RemoteAddress() netip.Addr {
 	return netip.AddrFrom16([16]byte(e.remoteAddress())).Unmap()
 }
 
+// RemoteAddrPort returns the address and the port of the other end.
+func (e *Endpoint) RemoteAddrPort() netip.AddrPort {
+	return netip.AddrPortFrom(e.RemoteAddress(), binary.BigEndian.Uint16(e.remotePort()))
+}
+
 // LocalAddress returns the address to which a datagram for a wildcard socket was sent.
 func (e *Endpoint) LocalAddress() netip.Addr {
 	return netip.AddrFrom16([16]byte(e.localAddress())).Unmap()

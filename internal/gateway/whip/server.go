@@ -1,6 +1,6 @@
 // Package whip receives video over WHIP (RFC 9725): an offer in an HTTP request, then WebRTC on one UDP and one TCP port.
 //
-// It imports agent/source, gateway/push, media, preauth and wire. A Server is safe for concurrent use. Each session has a goroutine that
+// It imports agent/source, gateway/push, media, preauth, udpsocket and wire. A Server is safe for concurrent use. Each session has a goroutine that
 // runs its source, two for each track and one for its path, and Close waits for them.
 package whip
 

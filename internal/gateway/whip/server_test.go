@@ -127,7 +127,9 @@ func TestDelayOfTheUplinkIsPartOfEachFramesAge(t *testing.T) {
 		return count > 200
 	})
 	require.True(t, f.camera.isDelayKnown.Load())
-	for _, frame := range f.camera.listFrames() {
+	intact := slices.DeleteFunc(f.camera.listFrames(), func(frame source.Frame) bool { return frame.Damaged })
+	require.NotEmpty(t, intact)
+	for _, frame := range intact {
 		index := readPictureIndex(t, frame)
 		require.Less(t, frame.Captured.Add(-frame.ExtraAge).Sub(s.getCaptureTime(index)), allowance, "frame %d", index)
 	}

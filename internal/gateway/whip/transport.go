@@ -27,7 +27,6 @@ const (
 
 	videoClockRate, audioClockRate = 90_000, 48_000
 
-	udpReadBufferBytes  = 8 << 20
 	tcpWriteBufferBytes = 64 << 10
 	tcpQueueLength      = 64
 	maxMessageBytes     = 1 << 10
@@ -52,12 +51,7 @@ func openTransport(listen string, publicAddresses []netip.Addr) (*transport, err
 	isListenIP := func(ip net.IP) bool {
 		return ip.Equal(address.IP) || address.IP.IsUnspecified() && ip.IsGlobalUnicast()
 	}
-	udp, err := ice.NewMultiUDPMuxFromPort(address.Port, ice.UDPMuxFromPortWithLoopback(),
-		ice.UDPMuxFromPortWithIPFilter(isListenIP), ice.UDPMuxFromPortWithReadBufferSize(udpReadBufferBytes),
-		ice.UDPMuxFromPortWithLogger(silentLog.NewLogger("udp")))
-	if err == nil && len(udp.GetListenAddresses()) == 0 {
-		err = fmt.Errorf("listen udp %v: no network interface has such an address", address)
-	}
+	udp, err := openUDPMux(address.Port, isListenIP, silentLog.NewLogger("udp"))
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -92,6 +86,28 @@ func openTransport(listen string, publicAddresses []netip.Addr) (*transport, err
 		}
 	}
 	return t, nil
+}
+
+// openUDPMux binds each selected address by itself, so that a reply leaves from the address that the sender used.
+func openUDPMux(port int, isSelected func(net.IP) bool, log logging.LeveledLogger) (ice.UDPMux, error) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return nil, err
+	}
+	var muxes []ice.UDPMux
+	for _, address := range addresses {
+		if network, isIP := address.(*net.IPNet); isIP && isSelected(network.IP) {
+			conn, err := openUDPPort(&net.UDPAddr{IP: network.IP, Port: port})
+			if err != nil {
+				return nil, errors.Join(err, ice.NewMultiUDPMuxDefault(muxes...).Close())
+			}
+			muxes = append(muxes, ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: conn, Logger: log}))
+		}
+	}
+	if muxes == nil {
+		return nil, errors.New("no network interface has this address, or for an unspecified one any but loopback")
+	}
+	return ice.NewMultiUDPMuxDefault(muxes...), nil
 }
 
 func (t *transport) close() error { return errors.Join(t.udp.Close(), t.tcp.Close()) }
