@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"rsc.io/qr"
 
@@ -25,8 +26,9 @@ const (
 
 	defaultLinkLifetime = 2 * time.Hour
 	maxLinkLifetime     = 24 * time.Hour
-	// maxUnusedLinks limits the open links of one account that no phone has claimed.
-	maxUnusedLinks = 200
+	// maxHourlyLinks keeps one account from filling the registry.
+	maxHourlyLinks = 600
+	maxLabelLength = 60
 )
 
 // errUnchanged ends the update of a link without a commit.
@@ -36,12 +38,15 @@ func (s *Server) createCallerLink(c *call, request client.CallerLinkRequest) (cl
 	if request.LifetimeSeconds < 0 || request.LifetimeSeconds > int(maxLinkLifetime.Seconds()) {
 		return client.CallerLink{}, apierror.Errorf(apierror.Invalid, "lifetime_s is %d, expected 1 to %.0f", request.LifetimeSeconds, maxLinkLifetime.Seconds())
 	}
+	if length := utf8.RuneCountInString(request.Label); length > maxLabelLength {
+		return client.CallerLink{}, apierror.Errorf(apierror.Invalid, "label has %d characters, more than the limit of %d", length, maxLabelLength)
+	}
 	baseURL, now := s.Gateways.GetEndpoints().HTTPS, s.getClusterTime()
 	if baseURL == "" {
 		return client.CallerLink{}, apierror.Errorf(apierror.Conflict, "a caller's link needs a gateway that serves HTTPS; ask an administrator to add one")
 	}
-	if s.countUnusedLinks(c.principal.Name, now) >= maxUnusedLinks {
-		return client.CallerLink{}, apierror.Errorf(apierror.Conflict, "%s has %d links that no caller has opened; end some first", c.principal.Name, maxUnusedLinks)
+	if s.countLinksSince(c.principal.Name, now.Add(-time.Hour)) >= maxHourlyLinks {
+		return client.CallerLink{}, apierror.Errorf(apierror.Conflict, "%s has made its limit of %d links within the last hour", c.principal.Name, maxHourlyLinks)
 	}
 	group := fleet.CallerGroup
 	if !c.principal.CoversGroup(group) && len(c.principal.Groups) > 0 {
@@ -65,10 +70,10 @@ func (s *Server) createCallerLink(c *call, request client.CallerLinkRequest) (cl
 	}, nil
 }
 
-func (s *Server) countUnusedLinks(account string, now media.Timestamp) int {
+func (s *Server) countLinksSince(account string, start media.Timestamp) int {
 	return len(slices.DeleteFunc(s.Fleet.ListGatewayCameras(), func(camera *fleet.Camera) bool {
 		link := camera.GetCallerLink()
-		return link == nil || link.CreatedBy != account || link.IsBound() || !link.IsOpen(now)
+		return link == nil || link.CreatedBy != account || camera.CreatedAt < start
 	}))
 }
 
@@ -113,8 +118,7 @@ func (s *Server) withdrawPushSecret(ctx context.Context, id media.CameraID) erro
 	if !s.Fleet.GetCamera(id).IsEndedCall() || !s.hasPushSecret(id) {
 		return nil
 	}
-	_, err := s.Ownership.RotateKey(ctx, id, wire.NoSecretDigest)
-	return err
+	return s.Ownership.WithdrawSecret(ctx, id)
 }
 
 func (s *Server) hasPushSecret(id media.CameraID) bool {

@@ -96,6 +96,7 @@ type Ownership interface {
 	Loads() map[mesh.NodeID]ownership.Load
 	Revoke(ctx context.Context, cameras []media.CameraID) (pending []media.CameraID, err error)
 	RotateKey(ctx context.Context, camera media.CameraID, key wire.PublicKey) (pending bool, err error)
+	WithdrawSecret(ctx context.Context, camera media.CameraID) error
 	ApproveSpool(ctx context.Context, camera media.CameraID, spool media.SpoolID) error
 	ApproveWithheld(ctx context.Context, camera media.CameraID) error
 }

@@ -29,6 +29,7 @@ type capture struct {
 	camera atomic.Pointer[agent.HostedCamera]
 	// hasVideo and hasFailed are the source's latest report. Both are false before the first.
 	hasVideo, hasFailed, isDelayKnown atomic.Bool
+	isConnected                       atomic.Bool
 	// changes tells the worker that one of those has changed.
 	changes chan struct{}
 

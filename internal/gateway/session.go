@@ -75,6 +75,8 @@ func (s *session) CapturePosition(position media.Position) {
 	}
 }
 
+func (s *session) IsConnected() bool { return s.capture.isConnected.Load() }
+
 func (s *session) SetDelayKnown(isKnown bool) {
 	if s.capture.isDelayKnown.Swap(isKnown) != isKnown {
 		s.capture.notifyWorker()

@@ -133,6 +133,7 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 		w.configureCamera(c.secretDigest, assigned.delay)
 		w.camera.SetDelayUnknown(!c.isDelayKnown.Load() && assigned.delay == 0)
 		w.notePullResult(c)
+		c.isConnected.Store(status.IsConnected)
 	} else {
 		w.configureCamera(assigned.secretDigest, w.delay)
 	}

@@ -124,9 +124,10 @@ test("a caller's phone and ffmpeg's WHIP are live through the death of a gateway
   await clickButton(phone, "Switch camera");
   await waitUntil("the picture is wide", async () => !await isUpright(tile));
 
+  const resumedAt = await failGatewayAndNode(cameraId, tiles);
+  await waitForNewVideo(tiles);
   gateways.network.changeNetwork();
   await waitForNewVideo([tile]);
-  const resumedAt = await failGatewayAndNode(cameraId, tiles);
   await phone.reload();
   await clickButton(phone, "Allow camera");
   await waitForNewVideo([tile]);
@@ -149,7 +150,7 @@ test("a caller's phone and ffmpeg's WHIP are live through the death of a gateway
     (await cluster.requestJSON("GET", `/cameras/${cameraId}/timeline?start=${period.end}&end=${new Date().toISOString()}`)).ranges.at(-1).state === "unknown");
 });
 
-test("a blocked camera leaves the link to another browser, whose caller withholds the position and stops", async (t) => {
+test("a blocked camera leaves the link to another browser, whose caller withholds the position, changes tabs, learns of an outage and stops", async (t) => {
   const { url, camera: cameraId } = await cluster.requestJSON("POST", "/caller-links", {});
   const blocked = await openPhone(t, browser, url, []);
   await clickButton(blocked, "Allow camera");
@@ -162,8 +163,17 @@ test("a blocked camera leaves the link to another browser, whose caller withhold
   assert.equal((await getCamera(cameraId)).position, undefined);
   await clickButton(phone, "Location off");
   await waitUntil("the position has arrived", async () => (await getCamera(cameraId)).position);
-  await clickButton(phone, "Stop sharing");
+
+  const secondTab = await phone.context().newPage();
+  await secondTab.goto(`${url}.`);
+  await clickButton(secondTab, "Allow camera");
+  await phone.getByText("another tab").waitFor();
   assert.equal(await countLiveTracks(phone), 0);
+  await secondTab.getByText("Live and recorded").waitFor();
+  for (const index of [0, 1, 2]) await cluster.callMethod("pauseNode", index);
+  await secondTab.getByText("nobody can see it yet").waitFor().finally(() => cluster.callMethod("resumeNodes"));
+  await secondTab.getByText("Live and recorded").waitFor();
+  await clickButton(secondTab, "Stop sharing");
   await waitUntil("the link has ended", async () => (await getCamera(cameraId)).state === "ended");
   await (await openPhone(t, browser, url.slice(0, -1))).getByText("not valid").waitFor();
 });

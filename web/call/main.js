@@ -9,6 +9,7 @@ const MESSAGES = {
   ended: ["Video sharing has ended", "Your camera, microphone and location are no longer shared. You can close this page."],
   expired: ["This link has expired", `Nothing is being shared. ${ASK_FOR_NEW_LINK}`],
   invalid: ["This link is not valid", "Check that you opened all of it, or ask the dispatcher for a new link."],
+  moved: ["The video continues in another tab", "You can close this one."],
   unreachable: ["No connection", "This page keeps trying. Check your mobile data or Wi-Fi."],
   unsupported: ["This browser cannot share video", "Open the link in Safari or Chrome."],
 };
@@ -18,10 +19,14 @@ const CHECK_INTERVAL_MS = 1000;
 const find = (selector) => /** @type {HTMLInputElement} */ (document.querySelector(selector));
 
 const devices = new Devices();
-const link = new Link(location.hash.slice(1));
-const publisher = new Publisher(devices, (isLive) => {
-  showStatus(isLive);
-  if (!isLive) checkLink();
+// A messaging app may take the punctuation after a link for a part of it.
+const token = location.hash.slice(1).replace(/[^\w-].*/, "");
+const link = new Link(token);
+/** Two tabs with one link would replace each other's connection for ever. */
+const tabs = "BroadcastChannel" in globalThis ? new BroadcastChannel(token) : undefined;
+const publisher = new Publisher(devices, (status) => {
+  showStatus(status);
+  if (status !== "live") checkLink();
 });
 let agency = "";
 let hasEnded = false;
@@ -60,12 +65,15 @@ async function checkLink() {
   isCheckingLink = false;
 }
 
-/** @param {boolean} isLive */
-function showStatus(isLive) {
-  const [status, preview] = [find("#status"), /** @type {HTMLVideoElement} */ (document.querySelector("video"))];
-  const text = isLive ? `Live and recorded: ${agency}` : "Connecting… Keep this page open.";
-  if (status.textContent !== text) status.textContent = text;
-  status.classList.toggle("live", isLive);
+/** @param {import("./publisher.js").Status} status */
+function showStatus(status) {
+  const [banner, preview] = [find("#status"), /** @type {HTMLVideoElement} */ (document.querySelector("video"))];
+  const text = {
+    connecting: "Connecting… Keep this page open.", live: `Live and recorded: ${agency}`,
+    spooled: "Recorded, but nobody can see it yet. Tell the dispatcher what you see.",
+  }[status];
+  if (banner.textContent !== text) banner.textContent = text;
+  banner.classList.toggle("live", status === "live");
   if (devices.video && /** @type {MediaStream | null} */ (preview.srcObject)?.getTracks()[0] !== devices.video) {
     preview.srcObject = new MediaStream([devices.video]);
   }
@@ -118,7 +126,9 @@ async function startCall() {
   }
   if (hasEnded) return;
   showSection("call");
-  showStatus(false);
+  tabs?.postMessage("started");
+  tabs?.addEventListener("message", () => endCall("moved"));
+  showStatus("connecting");
   shareSound(true);
   shareLocation(find("#location-consent").checked);
   keepScreenOn();

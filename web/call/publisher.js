@@ -7,6 +7,8 @@ const CHECK_INTERVAL_MS = 250;
 const CONNECT_TIMEOUT_MS = 10_000;
 /** A gateway sends feedback several times a second. */
 const SILENCE_TIMEOUT_MS = 2000;
+/** A gateway confirms its connection to the cluster each second. */
+const CONFIRMATION_TIMEOUT_MS = 3500;
 const RETRY_INTERVAL_MS = 500;
 
 /** Reports whether this browser can send H.264, which is what the cluster records. */
@@ -14,9 +16,13 @@ export function canSendH264() {
   return "RTCPeerConnection" in window && Boolean(RTCRtpSender.getCapabilities("video")?.codecs.some(({ mimeType }) => /h264/i.test(mimeType)));
 }
 
+/** @typedef {"connecting" | "spooled" | "live"} Status A spooled video reaches a gateway, which does not reach the cluster. */
+
 export class Publisher {
   #devices;
-  #onLive;
+  #onStatus;
+  /** When the gateway last said that the video reaches the cluster. */
+  #confirmedAt = -Infinity;
   /** @type {{peer: RTCPeerConnection, video: RTCRtpSender, positions: RTCDataChannel} | undefined} */
   #connection;
   /** @type {string} The latest position that no connection has sent. */
@@ -25,11 +31,11 @@ export class Publisher {
 
   /**
    * @param {import("./devices.js").Devices} devices
-   * @param {(isLive: boolean) => void} onLive Says whether pictures are leaving, and a gateway is answering.
+   * @param {(status: Status) => void} onStatus
    */
-  constructor(devices, onLive) {
+  constructor(devices, onStatus) {
     this.#devices = devices;
-    this.#onLive = onLive;
+    this.#onStatus = onStatus;
   }
 
   /**
@@ -47,7 +53,7 @@ export class Publisher {
         // The network, the gateway or the camera is unavailable for now.
       } finally {
         this.#connection?.peer.close();
-        if (!this.#isClosed) this.#onLive(false);
+        if (!this.#isClosed) this.#onStatus("connecting");
       }
       await retryTime;
     }
@@ -83,6 +89,8 @@ export class Publisher {
     if (audioTrack) peer.addTransceiver(audioTrack, { direction: "sendonly" });
     // A position that waited for a retransmission would be recorded at the wrong time.
     const positions = peer.createDataChannel("position", { ordered: false, maxRetransmits: 0 });
+    this.#confirmedAt = -Infinity;
+    positions.onmessage = ({ data }) => JSON.parse(data).connected && (this.#confirmedAt = performance.now());
     positions.onopen = () => this.#flushPosition();
     this.#connection = { peer, video: sender, positions };
     // The gateway learns the phone's address from its connectivity checks, so the offer waits for no candidate.
@@ -100,7 +108,7 @@ export class Publisher {
     const { peer, positions } = this.#connection ?? {};
     let previous = { receivedBytes: 0, frameCount: 0 };
     let deadline = performance.now() + CONNECT_TIMEOUT_MS;
-    let sentAt = -Infinity;
+    let [firstSentAt, sentAt] = [Infinity, -Infinity];
     while (peer && performance.now() < deadline && positions?.readyState !== "closed" && peer.connectionState !== "failed") {
       await sleep(CHECK_INTERVAL_MS);
       const totals = { receivedBytes: 0, frameCount: 0 };
@@ -110,9 +118,12 @@ export class Publisher {
       });
       const now = performance.now();
       if (totals.receivedBytes !== previous.receivedBytes && peer.connectionState === "connected") deadline = now + SILENCE_TIMEOUT_MS;
-      if (totals.frameCount > previous.frameCount) sentAt = now;
+      if (totals.frameCount > previous.frameCount) [firstSentAt, sentAt] = [Math.min(firstSentAt, now), now];
       previous = totals;
-      if (!this.#isClosed) this.#onLive(now - sentAt < SILENCE_TIMEOUT_MS);
+      if (this.#isClosed) return;
+      const isUnconfirmed = now - this.#confirmedAt > CONFIRMATION_TIMEOUT_MS;
+      if (now - sentAt > SILENCE_TIMEOUT_MS || (isUnconfirmed && now - firstSentAt < CONFIRMATION_TIMEOUT_MS)) this.#onStatus("connecting");
+      else this.#onStatus(isUnconfirmed ? "spooled" : "live");
     }
   }
 }

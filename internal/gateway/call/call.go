@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -62,8 +63,9 @@ func NewHandler(config Config) http.Handler {
 
 func (h *handler) relayRequest(w http.ResponseWriter, r *http.Request) {
 	var request client.PhoneRequest
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request); err != nil {
-		http.Error(w, "the body must be a JSON object of at most 1 KiB", http.StatusBadRequest)
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&request); err != nil ||
+		!slices.Contains([]client.PhoneAction{client.PhoneRead, client.PhoneClaim, client.PhoneEnd}, request.Action) {
+		http.Error(w, `the body must be a JSON object of at most 1 KiB whose action is "read", "claim" or "end"`, http.StatusBadRequest)
 		return
 	}
 	request.Address, _, _ = net.SplitHostPort(r.RemoteAddr)

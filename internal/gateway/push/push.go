@@ -33,4 +33,6 @@ type Session interface {
 	CapturePosition(media.Position)
 	// SetDelayKnown says whether the frames' capture times and ages include the delay before the gateway. The default is false.
 	SetDelayKnown(isKnown bool)
+	// IsConnected reports whether the camera had a session with the cluster within the last second. Otherwise it only spools.
+	IsConnected() bool
 }

@@ -59,6 +59,7 @@ type testCamera struct {
 }
 
 func (c *testCamera) GetCamera() media.CameraID  { return 1 }
+func (c *testCamera) IsConnected() bool          { return true }
 func (c *testCamera) SetDelayKnown(isKnown bool) { c.isDelayKnown.Store(isKnown) }
 
 func (c *testCamera) CapturePosition(position media.Position) {
@@ -200,7 +201,7 @@ func (f *fixture) startSender(t *testing.T, link *uplink) *sender {
 	rtpSender, err := connection.AddTrack(track)
 	require.NoError(t, err)
 	s := &sender{}
-	s.positions, err = connection.CreateDataChannel(positionLabel, nil)
+	s.positions, err = connection.CreateDataChannel(channelLabel, nil)
 	require.NoError(t, err)
 	var goroutines sync.WaitGroup
 	t.Cleanup(func() {

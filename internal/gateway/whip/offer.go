@@ -73,3 +73,21 @@ func selectVideoCodec(section *sdp.MediaDescription) videoCodec {
 	}
 	return videoCodec{}
 }
+
+// sortCandidates puts UDP before TCP in an answer, and IPv4 before IPv6. pion lists them in any order, and ffmpeg reads only the first.
+func sortCandidates(answer string) string {
+	lines, indexes := strings.SplitAfter(answer, "\n"), []int{}
+	var candidates []string
+	for index, line := range lines {
+		if strings.HasPrefix(line, "a=candidate:") {
+			indexes, candidates = append(indexes, index), append(candidates, line)
+		}
+	}
+	// The key's own colon is the only one in the line of an IPv4 candidate.
+	computeRank := func(line string) int { return 2*strings.Count(line, " tcp ") + min(strings.Count(line, ":")-1, 1) }
+	slices.SortStableFunc(candidates, func(a, b string) int { return computeRank(a) - computeRank(b) })
+	for position, index := range indexes {
+		lines[index] = candidates[position]
+	}
+	return strings.Join(lines, "")
+}

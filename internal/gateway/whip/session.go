@@ -2,11 +2,11 @@ package whip
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -24,10 +24,6 @@ const (
 	pathPollInterval  = 100 * time.Millisecond
 	// defaultRoundTrip paces requests until a round trip is measured.
 	defaultRoundTrip = 100 * time.Millisecond
-
-	// positionLabel names the data channel on which a sender may give its position.
-	positionLabel       = "position"
-	minPositionInterval = 500 * time.Millisecond
 )
 
 var errConnectionFailed = errors.New("the WebRTC connection failed; check that the sender reaches the gateway's WebRTC port")
@@ -43,6 +39,7 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	channel         atomic.Pointer[webrtc.DataChannel]
 	positionLimiter *rate.Limiter
 
 	mutex sync.Mutex
@@ -71,11 +68,7 @@ func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera p
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	connection.OnTrack(s.startTrack)
-	connection.OnDataChannel(func(channel *webrtc.DataChannel) {
-		if channel.Label() == positionLabel {
-			channel.OnMessage(func(message webrtc.DataChannelMessage) { s.receivePosition(message.Data) })
-		}
-	})
+	connection.OnDataChannel(s.openChannel)
 	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		switch state {
 		case webrtc.PeerConnectionStateDisconnected, webrtc.PeerConnectionStateFailed:
@@ -102,7 +95,7 @@ func (s *session) answerOffer(offer string) (string, error) {
 	}
 	select {
 	case <-gathered:
-		return s.connection.LocalDescription().SDP, nil
+		return sortCandidates(s.connection.LocalDescription().SDP), nil
 	case <-s.ctx.Done():
 		return "", context.Cause(s.ctx)
 	}
@@ -143,15 +136,16 @@ func (s *session) startTrack(remote *webrtc.TrackRemote, receiver *webrtc.RTPRec
 	s.readers.Go(func() { t.readReports(s.ctx, receiver) })
 }
 
-// watchPath measures round trips and requests keyframes.
+// watchPath measures round trips, requests keyframes and sends the status.
 func (s *session) watchPath() {
 	ticker := time.NewTicker(pathPollInterval)
 	defer ticker.Stop()
-	for {
+	for status := new(statusSender); ; {
 		select {
 		case <-ticker.C:
 			s.measurePath()
 			s.requestDueKeyframe()
+			s.sendDueStatus(status)
 		case <-s.ctx.Done():
 			return
 		}
@@ -207,26 +201,3 @@ func (s *session) requestDueKeyframe() {
 
 // sendFeedback ignores errors: each request is repeated, and a failed connection ends the session by its state.
 func (s *session) sendFeedback(packet rtcp.Packet) { _ = s.connection.WriteRTCP([]rtcp.Packet{packet}) }
-
-func (s *session) receivePosition(message []byte) {
-	if position, err := parsePosition(message); err != nil || !s.positionLimiter.Allow() {
-		s.counters.refusedPositions.Add(1)
-	} else {
-		s.camera.CapturePosition(position)
-	}
-}
-
-// parsePosition decodes a message of the data channel: a media.Position in JSON, whose speed and heading are optional.
-func parsePosition(message []byte) (media.Position, error) {
-	const maxSpeed = 655
-	position := media.Position{Latitude: 360, Longitude: 360}
-	if err := json.Unmarshal(message, &position); err != nil {
-		return position, err
-	}
-	isWithin := func(value, low, high float64) bool { return value >= low && value <= high }
-	if !isWithin(position.Latitude, -90, 90) || !isWithin(position.Longitude, -180, 180) ||
-		!isWithin(position.Speed, 0, maxSpeed) || !isWithin(position.Heading, 0, 360) {
-		return position, fmt.Errorf("position %+v is incomplete or out of range", position)
-	}
-	return position, nil
-}

@@ -14,7 +14,7 @@ const parsePort = (address) => Number(address.split(":")[1]);
 export class Gateways {
   network = new PhoneNetwork();
   #cluster;
-  /** Each has its configuration file, its HTTP address and its process. */
+  /** Each has its configuration file, its addresses and its process. */
   #members = [];
   #balancer = createServer((socket) => this.#forwardConnection(socket));
 
@@ -30,6 +30,7 @@ export class Gateways {
 
   async startGateway(index) {
     const member = this.#members[index];
+    member.closeRelay = await this.network.relayPort(parsePort(member.webrtcAddress));
     const log = await open(`${member.file}.log`, "a");
     member.process = spawn(this.#cluster.binary, ["gateway", "--config", member.file], { stdio: ["ignore", "ignore", log.fd] });
     member.exited = once(member.process, "exit");
@@ -42,6 +43,7 @@ export class Gateways {
     const member = this.#members[index];
     member.isRunning = false;
     member.process.kill("SIGKILL");
+    member.closeRelay();
     await member.exited;
   }
 
@@ -55,7 +57,6 @@ export class Gateways {
     const { enrolment_token: token } = await this.#cluster.requestJSON("POST", "/gateways", { name });
     const drawAddress = () => this.#cluster.callMethod("drawAddress");
     const [address, webrtcAddress] = [await drawAddress(), await drawAddress()];
-    await this.network.relayPort(parsePort(webrtcAddress));
     const stateDirectory = join(this.#cluster.directory, name);
     const file = `${stateDirectory}.yaml`;
     await writeFile(file, JSON.stringify({
@@ -63,7 +64,7 @@ export class Gateways {
       https_listen: address, webrtc_listen: webrtcAddress, webrtc_addresses: [PUBLIC_ADDRESS],
       srt_listen: await drawAddress(), rtmp_listen: await drawAddress(), ...settings,
     }), { mode: 0o600 });
-    await this.startGateway(this.#members.push({ file, address }) - 1);
+    await this.startGateway(this.#members.push({ file, address, webrtcAddress }) - 1);
   }
 
   #forwardConnection(socket) {

@@ -10,19 +10,21 @@ const HEADER_BYTES = 28;
 export class PhoneNetwork {
   /** delayMs and lossRatio apply to each direction of UDP, kbps and queueBytes to its uplink. TCP has only the delay. */
   conditions = {};
-  /** The ports of the phones' sockets that are on a network which they have left. */
-  #abandonedPorts = new Set();
+  /** The keys of the upstreams whose phones have left their network. */
+  #abandonedKeys = new Set();
   #upstreams = new Map();
   #sockets = new Set();
+  #relayCount = 0;
   #idleAt = 0;
   #randomState = 1;
 
-  /** Relays UDP and TCP from the port of PUBLIC_ADDRESS to the same port of 127.0.0.1. */
+  /** Relays UDP and TCP from the port of PUBLIC_ADDRESS to the same port of 127.0.0.1. Returns the function that closes the port. */
   async relayPort(port) {
+    const relayId = ++this.#relayCount;
     const listener = this.#track(createSocket("udp4")).bind(port, PUBLIC_ADDRESS);
     listener.on("message", (packet, phone) => {
-      const key = `${port} ${phone.address} ${phone.port}`;
-      const isReachable = () => !this.#abandonedPorts.has(key) && !this.conditions.blocksUdp;
+      const key = `${relayId} ${phone.address} ${phone.port}`;
+      const isReachable = () => !this.#abandonedKeys.has(key) && !this.conditions.blocksUdp;
       if (!this.#upstreams.has(key)) {
         this.#upstreams.set(key, this.#track(createSocket("udp4", (reply) => {
           if (isReachable()) this.#deliverPacket(0, listener, reply, phone.port, phone.address);
@@ -36,6 +38,7 @@ export class PhoneNetwork {
     });
     const server = this.#track(createServer((socket) => this.relayConnection(socket, port)).listen(port, PUBLIC_ADDRESS));
     await Promise.all([once(listener, "listening"), once(server, "listening")]);
+    return () => [listener, server].forEach((socket) => this.#sockets.delete(socket) && socket.close());
   }
 
   /** Connects socket to a port of 127.0.0.1. */
@@ -50,7 +53,7 @@ export class PhoneNetwork {
 
   /** Drops all that the phones' present UDP sockets send and receive from now on, as after a move from Wi-Fi to cellular. */
   changeNetwork() {
-    for (const key of this.#upstreams.keys()) this.#abandonedPorts.add(key);
+    for (const key of this.#upstreams.keys()) this.#abandonedKeys.add(key);
   }
 
   close() {

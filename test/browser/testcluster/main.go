@@ -155,6 +155,14 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	case "pauseNode":
 		f.cameras.SetNodeAvailable(r.Index, false)
 		return nil, f.cluster.Pause(r.Index)
+	case "resumeNodes":
+		for index := range f.cluster.Nodes() {
+			if err := f.cluster.Resume(index); err != nil {
+				return nil, err
+			}
+			f.cameras.SetNodeAvailable(index, true)
+		}
+		return nil, f.cluster.WaitUntilReady(ctx)
 	case "partitionNode":
 		return nil, f.cluster.Partition(r.Index)
 	case "killSite":
