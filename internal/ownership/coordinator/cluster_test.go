@@ -173,12 +173,12 @@ func (c *testCluster) getServing() (serving record.Configuration) {
 	return serving
 }
 
-// runUntil returns the time that condition took to hold, which must be under 30 s.
+// runUntil returns the time that condition took to hold, which must be under a minute.
 func (c *testCluster) runUntil(condition func() bool) time.Duration {
 	c.t.Helper()
 	startedAt := c.now
 	for !condition() {
-		require.Less(c.t, c.now.Sub(startedAt), 30*time.Second, "serving %v, stored %+v", c.getServing(), c.stored)
+		require.Less(c.t, c.now.Sub(startedAt), time.Minute, "serving %v, stored %+v", c.getServing(), c.stored)
 		c.runFor(stepDuration)
 	}
 	return c.now.Sub(startedAt)

@@ -14,8 +14,8 @@ const (
 	// replacementDelay is how long a failed member stays while the other two serve, so that a stall costs a promise and no commit.
 	replacementDelay = 2 * time.Second
 	// shrinkDelay is the extra time for which an unwatched camera keeps a lost member that no node can replace. The loss of a site
-	// affects every camera, and a short one then costs most of them no commit.
-	shrinkDelay = 10 * time.Second
+	// affects every camera, and one that ends before repair starts then costs most of them no commit.
+	shrinkDelay = 28 * time.Second
 	// minSpareEpochCount is the number of unused epochs below which an owner renews the reservation: one for each member.
 	minSpareEpochCount = 3
 )
