@@ -180,7 +180,7 @@ export function createCamerasPage({ isAdministrator }) {
   }
 
   return [
-    createHeading("Cameras", "Each camera streams with its own key or through a gateway, and belongs to one group.",
+    createHeading("Cameras", "Each camera has its own key or secret, and belongs to one group.",
       createButton("Refresh", refresh),
       isAdministrator && reissueButton,
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),

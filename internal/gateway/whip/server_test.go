@@ -1,13 +1,16 @@
 package whip
 
 import (
+	"bytes"
 	"maps"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/pion/webrtc/v4"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -68,6 +71,23 @@ func TestSenderOverTCPGivesVideoAndPositionsUntilItsSessionIsDeleted(t *testing.
 	status, _, _ = f.sendRequest(t, http.MethodDelete, s.location, "")
 	assert.Equal(t, http.StatusOK, status)
 	waitUntil(t, "the session has ended", func() bool { return f.camera.endCount.Load() == 1 && f.GetStatistics().SessionCount == 0 })
+}
+
+func TestH265ArrivesAsH265(t *testing.T) {
+	f := newFixture(t)
+	stream, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=160x120:rate=25", "-frames:v", "25", "-c:v", "libx265",
+		"-preset", "ultrafast", "-x265-params", "aud=1:bframes=0:repeat-headers=1:pools=none", "-f", "hevc", "-").Output()
+	require.NoError(t, err)
+	var pictures [][]byte
+	for _, picture := range bytes.Split(stream, []byte{0, 0, 1, 0x46, 1})[1:] { // at each access unit delimiter
+		pictures = append(pictures, bytes.TrimRight(picture[1:], "\x00"))
+	}
+	f.startCodecSender(t, newUplink(t), webrtc.MimeTypeH265, pictures)
+	waitUntil(t, "a whole GOP is intact", func() bool {
+		frames := f.camera.listFrames()
+		return len(frames) > len(pictures) && !slices.ContainsFunc(frames[len(frames)-len(pictures):], func(frame source.Frame) bool { return frame.Damaged })
+	})
+	assert.Equal(t, media.CodecH265, f.camera.listFrames()[0].Codec)
 }
 
 func TestLostPacketsAreRetransmitted(t *testing.T) {
