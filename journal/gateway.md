@@ -36,6 +36,14 @@ A camera has one session, and another gateway now has it.
 
 That session's incarnation must not count as the latest grant. Otherwise the holder's next handshake would get a new incarnation, and its viewers a gap.
 
+## Simulation
+
+`TestRandomGatewayFaults` moves each camera between three gateways, under all the faults of the nodes. The agents, the record's edits and the shards are the real code; the claims are a model.
+It found two errors that the tests with processes had not:
+
+- An owner that had not heard of a move kept the former holder's frames for its next configuration, and showed them live. That could have admitted a revoked gateway's frames. A stream now continues only if the record admits the same senders.
+- The merge after a restore took the enrolled spool from the surviving record, so the present holder waited for an approval. That was 1% of the seeds.
+
 ## Who pulls a camera
 
 Heartbeats in etcd would be mirrored to every node each second. A camera's own connection state cannot tell a dead gateway from a failing node. So each heartbeat goes to all three index nodes,

@@ -78,6 +78,13 @@ func (r *Record) GetUploaderKey() (key wire.PublicKey, exists bool) {
 	return uploader.PublicKey, uploader.Gateway != 0 && len(r.Unsealed) == 0
 }
 
+// AdmitsSendersOf reports whether every key that earlier admits has the same role in r.
+func (r *Record) AdmitsSendersOf(earlier *Record) bool {
+	before, after := earlier.GetDelegation(), r.GetDelegation()
+	return r.KeyGeneration == earlier.KeyGeneration && (before.Holder.Gateway == 0 || before.Holder == after.Holder) &&
+		(before.Uploader.Gateway == 0 || before.Uploader == after.Uploader)
+}
+
 // mayServeFormerHolder reports whether an epoch from before the latest move between gateways may still be running.
 func (r *Record) mayServeFormerHolder() bool {
 	return slices.ContainsFunc(r.Unsealed, func(unsealed Configuration) bool { return unsealed.Epoch < r.GetDelegation().MovedAt })

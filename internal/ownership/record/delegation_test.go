@@ -115,3 +115,23 @@ func TestRotationAndRestoreEndTheDelegation(t *testing.T) {
 	applyFencingEdit(t, r, RotateKey(1, wire.PublicKey{8}))
 	require.Equal(t, wire.PublicKey{8}, r.GetSessionKey())
 }
+
+func TestMergeAfterARestoreKeepsTheSpoolOfThePresentHolder(t *testing.T) {
+	present := New(1, secretDigest)
+	applyFencingEdit(t, present, newGatewayClaim(2).NewEdit(0))
+	merged := resolveConflict(present, newHeldRecord(t))
+	require.EqualValues(t, 2, merged.EnrolledSpool)
+	require.EqualValues(t, math.MaxInt64, merged.GetSharedKeyEnd())
+}
+
+func TestFramesOfADisplacedGatewayDoNotContinueInTheNextEpoch(t *testing.T) {
+	r := newHeldRecord(t)
+	for index, step := range []struct {
+		edit       Edit
+		isAdmitted bool
+	}{{newBacklogClaim(2).NewEdit(0), true}, {WithdrawGateway(2), false}, {newGatewayClaim(3).NewEdit(0), false}} {
+		earlier := r.Clone()
+		applyFencingEdit(t, r, step.edit)
+		require.Equal(t, step.isAdmitted, r.AdmitsSendersOf(earlier), "step %d", index)
+	}
+}

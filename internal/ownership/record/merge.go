@@ -206,7 +206,10 @@ func resolveConflict(present, earlier *Record) *Record {
 			merged.RevokedAt = min(present.RevokedAt, earlier.RevokedAt)
 		}
 	}
-	if earlier.EnrolledSpool != 0 && earlier.EnrolledSpool != present.EnrolledSpool && present.ApprovalRevision <= earlier.ApprovalRevision {
+	hasOtherSpool := earlier.EnrolledSpool != 0 && earlier.EnrolledSpool != present.EnrolledSpool
+	if hasOtherSpool && present.Delegation != nil { // The enrolled spool is always that of the holder.
+		merged.HasReplacedSpool = true
+	} else if hasOtherSpool && present.ApprovalRevision <= earlier.ApprovalRevision {
 		merged.EnrolledSpool, merged.ProvisionalSpools = earlier.EnrolledSpool, earlier.ProvisionalSpools
 		merged.ApprovalRevision = earlier.ApprovalRevision
 	}

@@ -108,7 +108,7 @@ func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWa
 
 // canContinueIn is false for a nil stream, and after a skipped or unsealed configuration, whose frames this process has not seen.
 func (s *stream) canContinueIn(next *record.Record) bool {
-	return s != nil && next.Follows(s.record.Configuration) && !next.IsUnsealed(s.record.Epoch) && s.record.KeyGeneration == next.KeyGeneration
+	return s != nil && next.Follows(s.record.Configuration) && !next.IsUnsealed(s.record.Epoch) && next.AdmitsSendersOf(s.record)
 }
 
 // startEpoch returns the stream of the record's epoch, which is previous if that can continue.

@@ -44,6 +44,8 @@ type agent struct {
 	delays           [pathCount]time.Duration
 	// onlyEdge, if set, gets all datagrams.
 	onlyEdge *node
+	// gateway is nil unless the agent runs in one.
+	gateway *gateway
 	// outages counts overlapping losses of all paths.
 	outages int
 }
@@ -82,7 +84,7 @@ func (a *agent) startRun() {
 	run, err := core.New(s.now, core.Config{
 		Key: a.key.Encode(), FS: a.fileSystem, Directory: "/spool", SpoolLimit: unlimitedBytes, PathCount: pathCount, MaxBitrate: 100_000,
 		WallClock: s.getClusterTime().Add(s.drawDuration(-24*time.Hour, 24*time.Hour)), Random: s.keyRandom,
-		Observer: core.Observer{
+		Observer: a.gateway.wrapObserver(core.Observer{
 			OnFirstSent: func(_ media.Instant, _ core.FrameID, sequence media.Sequence, _ media.Epoch) {
 				a.camera.recordFirstSend(a, sequence)
 			},
@@ -90,14 +92,14 @@ func (a *agent) startRun() {
 				a.camera.checkAcknowledgement(sequence, epoch)
 			},
 			OnSession: func(_ media.Instant, session core.SessionInfo) { a.camera.checkSession(a, session) },
-		},
+		}),
 	})
 	if !s.requireSuccess(err) {
 		return
 	}
 	a.core, a.capturedCount, a.highestEpoch = run, 0, 0
 	s.scheduleEvery(frameInterval, func() bool {
-		if a.core == run && a.camera.isCapturing {
+		if a.core == run && a.camera.isCapturing && a.gateway.isCapturing() {
 			a.captureFrames()
 		}
 		return a.core == run

@@ -18,9 +18,11 @@ type camera struct {
 	keyGeneration uint32
 	decrypter     wire.BacklogDecrypter
 	agent         *agent
-	viewer        *viewer
-	upload        uploadControl
-	isCapturing   bool
+	// gateways is nil unless the camera is a gateway camera.
+	gateways    *gatewaySet
+	viewer      *viewer
+	upload      uploadControl
+	isCapturing bool
 	// isChangingKey is set from the start of a revocation or rotation until the agent has the new key.
 	isChangingKey bool
 	// hasCopiedSpool is set once a second device has had a copy of the agent's spool.
@@ -89,7 +91,7 @@ func (c *camera) newPayload(a *agent, track media.Track, isKeyframe bool) []byte
 	binary.BigEndian.PutUint32(payload, uint32(len(c.captures)))
 	payload[4+copy(payload[4:], payloadMarker)] = byte(c.id)
 	binary.BigEndian.PutUint64(payload[size-8:], c.sim.random.Uint64())
-	isRequired := a == c.agent && track.Series().IsBackfilled()
+	isRequired := (a == c.agent || a.gateway != nil && !a.gateway.isRevoked) && track.Series().IsBackfilled()
 	c.captures = append(c.captures, capture{at: c.sim.now, track: track, payload: payload, isRequired: isRequired})
 	return payload
 }

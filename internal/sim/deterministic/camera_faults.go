@@ -48,6 +48,8 @@ func (c *camera) startClone() func() {
 func (c *camera) changeKey() {
 	switch {
 	case c.isChangingKey:
+	case c.gateways != nil:
+		c.gateways.changeSecret()
 	case c.sim.drawBool(0.25):
 		c.rotateKey()
 	default:

@@ -115,6 +115,7 @@ func (c *camera) checkOwner(epoch media.Epoch, owner mesh.ProcessID) {
 
 // checkCommit verifies that a new configuration passes all earlier reservations, and that the record lists those that can run.
 func (c *camera) checkCommit(committed *record.Record) {
+	c.gateways.noteCommit(committed)
 	if last := len(c.configurations) - 1; last < 0 || !committed.IsSameAs(c.configurations[last]) {
 		if last >= 0 && committed.GetFirstEpoch() < c.configurations[last].GetEndEpoch() {
 			c.sim.reportViolation("epoch_conflict", "camera %d: %v is in the reservation of %v", c.id, committed.Configuration, c.configurations[last])

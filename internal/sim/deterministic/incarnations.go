@@ -16,6 +16,7 @@ type epochIncarnation struct {
 }
 
 func (c *camera) noteShownFrame(epoch media.Epoch, sequence media.Sequence) {
+	c.gateways.checkShownFrame(sequence)
 	c.addIncarnation(&c.incarnations.shown, epochIncarnation{epoch, sequence.Incarnation().WithSeries(media.SeriesMain)})
 }
 

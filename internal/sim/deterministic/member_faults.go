@@ -255,6 +255,10 @@ func (s *Simulation) hideCloneFromReplica(*node) func() {
 // submitOtherEdit ends the epoch by an approval, or by a gateway's claim or withdrawal, once. Each gateway has the agent's own
 // key, so the agent stays admitted.
 func (c *camera) submitOtherEdit() {
+	if c.gateways != nil {
+		c.gateways.moveSource()
+		return
+	}
 	s, current := c.sim, c.getRecord()
 	delegate := record.Delegate{Gateway: record.GatewayID(1 + s.random.IntN(2)), PublicKey: current.PublicKey}
 	claim := record.Claim{Delegate: delegate, SecretDigest: current.PublicKey, Spool: current.EnrolledSpool}

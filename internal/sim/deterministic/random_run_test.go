@@ -63,6 +63,8 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 			total.OpenedLinks += summary.OpenedLinks
 			total.CompletedRequests += summary.CompletedRequests
 			total.Revocations += summary.Revocations
+			total.GatewayMoves += summary.GatewayMoves
+			total.UploadedFrames += summary.UploadedFrames
 			total.Restores += summary.Restores
 			total.AcknowledgedFrames += summary.AcknowledgedFrames
 			for series := range media.SeriesCount {
@@ -79,7 +81,7 @@ func runSeeds(t *testing.T, count uint64, runSeed func(uint64, io.Writer) (Summa
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed, RunUploadSeed, RunMemberSeed, RunMemberSeed} {
+	for seed, runSeed := range []func(uint64, io.Writer) (Summary, error){RunSeed, RunSeed, RunSeed, RunSiteSeed, RunSiteSeed, RunUploadSeed, RunMemberSeed, RunMemberSeed, RunGatewaySeed} {
 		first, err := runSeed(uint64(seed), nil)
 		require.NoError(t, err)
 		second, err := runSeed(uint64(seed), nil)

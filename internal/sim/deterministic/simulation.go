@@ -87,6 +87,8 @@ type Summary struct {
 	Revocations, Restores    uint64
 	AcknowledgedFrames       uint64
 	CompletedRequests        uint64
+	// GatewayMoves counts the changes of a holder, and UploadedFrames the frames that another gateway sent.
+	GatewayMoves, UploadedFrames uint64
 	// DeliveredFrames and Gaps are indexed by series.
 	DeliveredFrames, Gaps [media.SeriesCount]uint64
 	// Digest depends on the time and order of every acknowledgement and delivery.
