@@ -15,6 +15,8 @@ type GatewayEnrolment struct {
 
 // GatewayReport is the heartbeat of a gateway.
 type GatewayReport struct {
+	// Run is drawn at each start of the process.
+	Run          uint32           `json:"run,omitempty"`
 	Version      string           `json:"version"`
 	Endpoints    GatewayEndpoints `json:"endpoints"`
 	PullNetworks []string         `json:"pull_networks,omitempty"`

@@ -12,6 +12,8 @@ type Gateway struct {
 	// State is "online", "offline", or "awaiting_enrolment" until a process has used its token.
 	State   GatewayState `json:"state"`
 	Version string       `json:"version,omitempty"`
+	// IsCopied says that several processes report with this gateway's key.
+	IsCopied bool `json:"copied,omitempty"`
 	// LastContact is known only while some index node has run since then.
 	LastContact Timestamp        `json:"last_contact,omitzero"`
 	Endpoints   GatewayEndpoints `json:"endpoints"`

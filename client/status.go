@@ -25,8 +25,9 @@ const (
 	AlarmShortage       AlarmKind = "shortage"
 	AlarmClock          AlarmKind = "clock"
 	AlarmNoIndexNode    AlarmKind = "no_index_node"
-	AlarmGatewayDown    AlarmKind = "gateway_down" // While another gateway is online, only administrators get it.
-	AlarmModemBudget    AlarmKind = "modem_budget" // Only administrators get it.
+	AlarmGatewayDown    AlarmKind = "gateway_down"   // While another gateway is online, only administrators get it.
+	AlarmGatewayCopied  AlarmKind = "gateway_copied" // Only administrators get it.
+	AlarmModemBudget    AlarmKind = "modem_budget"   // Only administrators get it.
 
 	AlarmArchiveError    AlarmKind = "archive_error"
 	AlarmArchiveStalled  AlarmKind = "archive_stalled"

@@ -1873,6 +1873,7 @@ components:
             - modem_budget
             - gateway_down
             - link_cut
+            - gateway_copied
           type: string
         message:
           type: string
@@ -2647,6 +2648,8 @@ components:
           type: integer
         camera_count:
           type: integer
+        copied:
+          type: boolean
         endpoints:
           $ref: "#/components/schemas/GatewayEndpoints"
         last_contact:
@@ -2764,6 +2767,8 @@ components:
           items:
             type: integer
           type: array
+        run:
+          type: integer
         stopping:
           type: boolean
         version:

@@ -84,7 +84,7 @@ func formatReported(camera client.Camera, value any) string {
 
 var overrideLabels = map[string]string{
 	"upload_within": "footage is older than its limit", "spool_half_full": "the spool is half full",
-	"disk_failing": "the disk is failing", "upload_only": "the agent runs only to upload",
+	"disk_failing": "the disk is failing", "upload_only": "the agent has no source and only uploads",
 }
 
 func formatCameraNotes(camera client.Camera) string {

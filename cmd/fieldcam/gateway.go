@@ -10,7 +10,7 @@ import (
 var gatewayCommand = newCommandGroup("gateway", "Run a gateway for phones, drones and fixed cameras, or add, list or revoke one",
 	newClientCommand("add NAME", "Register a gateway, and print its enrolment token once", cobra.ExactArgs(1), addGateway),
 	newClientCommand("list", "List gateways", cobra.NoArgs, listGateways),
-	newClientCommand("revoke NAME", "Remove a gateway; the others take its cameras, and its spools are never accepted", cobra.ExactArgs(1), revokeGateway),
+	newClientCommand("revoke NAME", "Remove a gateway; the others take its cameras, and its backlog stays on its disk", cobra.ExactArgs(1), revokeGateway),
 )
 
 func init() { rootCommand.AddCommand(gatewayCommand) }
@@ -34,14 +34,21 @@ func listGateways(in invocation) error {
 		for _, gateway := range gateways {
 			offered := gateway.Endpoints
 			protocols := joinConditions([]string{"RTMPS", "RTMP", "SRT", "WHIP"}, offered.RTMPS != "", offered.RTMP != "", offered.SRT != "", offered.HTTPS != "")
-			table.addRow(gateway.Name, gateway.State, gateway.Version, formatTimestamp(gateway.LastContact), gateway.CameraCount,
+			state := joinConditions([]string{string(gateway.State), "copied"}, true, gateway.IsCopied)
+			table.addRow(gateway.Name, state, gateway.Version, formatTimestamp(gateway.LastContact), gateway.CameraCount,
 				formatByteCount(gateway.BacklogBytes), protocols, strings.Join(gateway.PullNetworks, ", "))
 		}
 	})
 }
 
 func revokeGateway(in invocation) error {
+	gateways, _ := in.client.ListGateways(in.ctx) // A failure must not prevent the revocation.
 	result, err := in.client.RevokeGateway(in.ctx, in.arguments[0])
+	for _, gateway := range gateways {
+		if err == nil && strings.EqualFold(gateway.Name, in.arguments[0]) && gateway.BacklogBytes > 0 {
+			in.PrintErrf("It last reported a backlog of %s. To upload that, enrol the host again with its state directory.\n", formatByteCount(gateway.BacklogBytes))
+		}
+	}
 	if err == nil && len(result.Pending) > 0 {
 		err = fmt.Errorf("the gateway is revoked on every reachable node, but an unreachable one may still accept it for cameras %v; "+
 			"restore or remove the unreachable nodes", result.Pending)

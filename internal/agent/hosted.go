@@ -71,7 +71,7 @@ func OpenHostedCamera(settings HostedConfig) (*HostedCamera, error) {
 	loop.cameras, c.sourceEnded = []*camera{c}, false // The host decides when the camera has finished.
 	h := &HostedCamera{camera: c}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	loop.err = c.core.Reconfigure(readClock(), c.buildSharedCoreConfig())
+	h.applyConfig(readClock())
 	c.startModems(h.ctx)
 	h.goroutine.Go(func() {
 		defer h.cancel()
@@ -104,6 +104,7 @@ func (h *HostedCamera) Reconfigure(key string, delay media.SourceDelay) {
 
 func (h *HostedCamera) applyConfig(now media.Instant) {
 	c := h.camera
+	c.core.SetSourceEnded(c.loop.config.UploadOnly)
 	c.loop.err = errors.Join(c.loop.err, c.core.Reconfigure(now, c.buildSharedCoreConfig()))
 }
 

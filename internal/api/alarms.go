@@ -34,6 +34,7 @@ var alarmKinds = []client.AlarmKind{
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
 	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmGatewayDown, client.AlarmLinkCut,
+	client.AlarmGatewayCopied,
 }
 
 type alarmList []client.Alarm

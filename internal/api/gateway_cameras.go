@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"example.com/fieldcam/client"
@@ -117,6 +118,9 @@ func checkPullURL(text string) error {
 		return apierror.Errorf(apierror.Invalid, "url is malformed; percent-encode special characters in the password")
 	case location.Scheme != "rtsp" && location.Scheme != "rtsps" || location.Hostname() == "":
 		return apierror.Errorf(apierror.Invalid, "url is not like rtsp://user:password@10.1.2.3/stream; a gateway pulls only rtsp and rtsps")
+	}
+	if port, err := strconv.ParseUint(location.Port(), 10, 16); location.Port() != "" && (err != nil || port == 0) {
+		return apierror.Errorf(apierror.Invalid, "the port of url is not between 1 and 65535")
 	}
 	return nil
 }

@@ -105,7 +105,10 @@ func (w *worker) finishClaim(err error) {
 		w.logger.Info("another gateway has taken the camera")
 		w.loseCapture(push.ErrReplaced)
 	case w.current == nil && apierror.HasCode(err, apierror.Forbidden) && c.delay > workerTick:
-		w.failureLog.Do(func() { w.logger.Warn("the cluster refuses the camera; its frames stay in the spool", "error", err) })
+		w.failureLog.Do(func() {
+			w.logger.Warn("the cluster refuses the camera; its frames stay in the spool, which you may delete if the camera was deleted",
+				"spool_directory", w.gateway.getSpoolDirectory(w.id), "error", err)
+		})
 		w.closeCamera()
 		w.summary.Store(&workerSummary{backlogBytes: w.summary.Load().backlogBytes})
 		c.forbiddenAt = time.Now()

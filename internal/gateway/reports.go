@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ const (
 
 // reporter lets any goroutine wait for an early report.
 type reporter struct {
+	run      uint32
 	requests chan struct{}
 	// answeredAt is the time of the latest successful report.
 	answeredAt atomic.Pointer[time.Time]
@@ -46,7 +48,7 @@ type reportResult struct {
 	err  error
 }
 
-func newReporter() reporter { return reporter{requests: make(chan struct{}, 1)} }
+func newReporter() reporter { return reporter{run: rand.Uint32(), requests: make(chan struct{}, 1)} }
 
 // refreshAssignment returns once the assignment includes every commit that preceded the call.
 func (r *reporter) refreshAssignment(ctx context.Context) error {
@@ -144,7 +146,7 @@ func (g *gateway) sendReport(ctx context.Context, needsCurrentState bool, unsave
 func (g *gateway) buildReport() client.GatewayReport {
 	settings, summary := &g.settings, g.summarizeWorkers()
 	report := client.GatewayReport{
-		Version: g.version, CameraCount: summary.sourceCount, BacklogBytes: summary.backlogBytes,
+		Run: g.reporter.run, Version: g.version, CameraCount: summary.sourceCount, BacklogBytes: summary.backlogBytes,
 		IsStopping: g.isStopping.Load(), AssignmentDigest: g.assignment.Load().digest,
 		Endpoints: client.GatewayEndpoints{
 			RTMPS: settings.FormatPublicURL("rtmps", settings.RTMPSListen), RTMP: settings.FormatPublicURL("rtmp", settings.RTMPListen),

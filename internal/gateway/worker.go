@@ -20,6 +20,9 @@ import (
 // workerTick is the period of a fixed camera's positions, as of a GPS receiver's.
 const workerTick = time.Second
 
+// finalStatusTimeout is how long after the end of its source an agent with no backlog may take to connect, and to report why it ended.
+const finalStatusTimeout = 10 * time.Second
+
 // worker owns one camera's spool, source and claim, for as long as the camera has a source or a backlog on this gateway.
 type worker struct {
 	gateway *gateway
@@ -42,7 +45,9 @@ type worker struct {
 	secretDigest wire.PublicKey
 	delay        media.SourceDelay
 	// lostAt is when the cluster last refused a claim for the source.
-	lostAt     time.Time
+	lostAt time.Time
+	// endedAt is when the latest source ended by itself.
+	endedAt    time.Time
 	failureLog rate.Sometimes
 }
 
@@ -97,6 +102,7 @@ func (w *worker) run(ctx context.Context) {
 			w.startCapture(next)
 		case <-sourceDone:
 			w.stopCapture(nil)
+			w.endedAt = time.Now()
 		case <-w.claimer.refusals:
 			w.claimer.noteRefusal()
 		case err := <-w.claimer.results:
@@ -138,7 +144,8 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 		w.configureCamera(assigned.secretDigest, w.delay)
 	}
 	w.summary.Store(&summary)
-	if w.current == nil && status.IsFinished {
+	awaitsSession := !status.IsConnected && !assigned.HasOtherHolder && time.Since(w.endedAt) < finalStatusTimeout
+	if w.current == nil && status.IsFinished && !awaitsSession {
 		w.closeCamera()
 		return w.tryToEnd()
 	}

@@ -133,7 +133,7 @@ func convertBacklog(status *ingest.CameraStatus) recording.Backlog {
 		return recording.Backlog{} // The report says nothing about the enrolled device.
 	}
 	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending, LastContact: status.LastContact}
-	backlog.Bytes = int64(status.Agent.BacklogBytes)
+	backlog.Bytes, backlog.HasSourceEnded = int64(status.Agent.BacklogBytes), status.Agent.HasSourceEnded
 	if status.Agent.Details != nil {
 		backlog.IdleSince = backlog.ReportedAt.Add(-time.Duration(status.Agent.CaptureAgeSeconds) * time.Second)
 	}

@@ -107,6 +107,8 @@ type Backlog struct {
 	Bytes   int64
 	// IdleSince is the time after which the camera has captured no main video, or zero if that is not known.
 	IdleSince media.Timestamp
+	// HasSourceEnded says that the camera's gateway had no source at ReportedAt, so no later footage is expected.
+	HasSourceEnded bool
 	// LastContact can be later than ReportedAt, since a camera that uploads on demand reports rarely.
 	LastContact media.Timestamp
 }

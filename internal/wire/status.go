@@ -66,6 +66,8 @@ type AgentStatus struct {
 	Details *AgentDetails `json:"-" cbor:"16,keyasint,omitempty"`
 	// Upload is nil if the agent cannot follow an UploadDirective.
 	Upload *UploadStatus `json:"-" cbor:"24,keyasint,omitempty"`
+	// HasSourceEnded says that the agent runs in a gateway, and that the camera has no source there.
+	HasSourceEnded bool `json:"-" cbor:"25,keyasint,omitempty"`
 }
 
 // Fix is a GPS fix.

@@ -117,7 +117,7 @@ func redirectURL(pushURL string, gateway *localcluster.Gateway) *url.URL {
 }
 
 // runEncoder pushes the clip in a loop, and returns why ffmpeg ended.
-func (f *fixture) runEncoder(ctx context.Context, location *url.URL) error {
+func (f *fixture) runEncoder(ctx context.Context, location *url.URL, options ...string) error {
 	clip, err := f.getClip()
 	if err != nil {
 		return err
@@ -126,7 +126,8 @@ func (f *fixture) runEncoder(ctx context.Context, location *url.URL) error {
 	if location.Scheme == "srt" {
 		format = "mpegts"
 	}
-	_, err = videoforms.RunFFmpeg(ctx, "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", format, location.String())
+	_, err = videoforms.RunFFmpeg(ctx, slices.Concat([]string{"-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", format}, options,
+		[]string{location.String()})...)
 	return err
 }
 
@@ -241,7 +242,7 @@ func (f *fixture) verifyExport(camera client.CameraKey) (pictureCount int) {
 	defer archive.Close()
 	require.NoError(t, os.CopyFS(directory, archive))
 	for _, file := range archive.File {
-		if filepath.Ext(file.Name) == ".mp4" {
+		if filepath.Ext(file.Name) == ".mp4" && !strings.HasSuffix(file.Name, "_audio-only.mp4") {
 			pictures, err := videoforms.DecodePictures(t.Context(), filepath.Join(directory, file.Name))
 			require.NoError(t, err, "%s of %s", file.Name, camera.Name)
 			pictureCount += len(pictures.Hashes)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/textproto"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,4 +137,55 @@ func TestLaterPushReplacesAnEarlierOne(t *testing.T) {
 		return err == nil && gateways[1].BacklogBytes == 0 && gateways[1].CameraCount == 0
 	})
 	assert.Positive(t, f.verifyExport(camera))
+}
+
+func TestEndedPushLeavesNoUploadExpected(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	gateway, camera := f.startGateway("only"), f.addCamera("Drone", "")
+	require.NoError(t, f.runEncoder(t.Context(), redirectURL(camera.PushURLs.RTMP, gateway), "-t", "2"))
+	f.waitForCamera(camera, "is offline", func(detail client.CameraDetail) bool { return detail.State == client.CameraOffline })
+	period := client.NewTimeRange(f.period.Start.Time(), time.Now())
+	timeline, err := f.admin.GetTimeline(t.Context(), camera.ID, period)
+	require.NoError(t, err)
+	assert.EqualValues(t, "unknown", timeline.Ranges[len(timeline.Ranges)-1].State)
+}
+
+func TestCameraShowsWhyItsFirstPushFailed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	gateway, camera := f.startGateway("only"), f.addCamera("Drone", "")
+	gateway.Kill()
+	require.NoError(t, gateway.Start(t.Context())) // It now knows the camera.
+	_, err := f.getClip()
+	require.NoError(t, err)
+	for index := range f.Nodes() { // The push ends before the agent has a session.
+		require.NoError(t, f.Pause(index))
+	}
+	require.Error(t, f.runEncoder(t.Context(), redirectURL(camera.PushURLs.RTMP, gateway), "-c:v", "flv", "-an"))
+	for index := range f.Nodes() {
+		require.NoError(t, f.Resume(index))
+	}
+	f.waitForCamera(camera, "has a source error", func(detail client.CameraDetail) bool { return detail.SourceError != "" })
+}
+
+func TestCopiedStateDirectoryRaisesAnAlarmUntilItIsEnrolledAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	original, clone := f.startGateway("original"), f.addGateway("clone")
+	token := clone.Settings.EnrolmentToken
+	require.NoError(t, os.CopyFS(clone.Settings.StateDirectory, os.DirFS(original.Settings.StateDirectory)))
+	waitForAlarm := func(isExpected bool) {
+		waitUntil(t, fmt.Sprint("gateway_copied is ", isExpected), func() bool {
+			status, err := f.admin.GetStatus(t.Context())
+			return err == nil && isExpected == slices.ContainsFunc(status.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmGatewayCopied })
+		})
+	}
+	clone.Name, clone.Settings.EnrolmentToken = original.Name, ""
+	require.NoError(t, clone.Start(t.Context()))
+	waitForAlarm(true)
+	clone.Kill()
+	clone.Name, clone.Settings.EnrolmentToken = "clone", token
+	require.NoError(t, clone.Start(t.Context()))
+	waitForAlarm(false)
 }

@@ -24,6 +24,7 @@ type report struct {
 	sourceErrors     [media.TrackCount]string
 	orphanedBacklogs []wire.OrphanedBacklog
 	isDelayUnknown   bool
+	hasSourceEnded   bool
 	usage            [wire.MaxPaths]wire.ModemUsage
 	// usageResetCount is added to the run's ID, under which the cluster keeps the counters of usage.
 	usageResetCount media.RunID
@@ -95,6 +96,9 @@ func (c *Core) SetDelayUnknown(isUnknown bool) {
 		c.report.isDelayUnknown, c.report.statusCount = isUnknown, 0
 	}
 }
+
+// SetSourceEnded sets wire.AgentStatus.HasSourceEnded.
+func (c *Core) SetSourceEnded(hasEnded bool) { c.report.hasSourceEnded = hasEnded }
 
 func (c *Core) buildFix() *wire.Fix {
 	position := &c.report.position

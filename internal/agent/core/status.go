@@ -61,6 +61,7 @@ func (c *Core) Status(now media.Instant) Status {
 			Fix:               c.buildFix(),
 			Details:           c.buildDetails(),
 			Upload:            c.buildUploadStatus(uplink),
+			HasSourceEnded:    c.report.hasSourceEnded,
 		},
 		Camera:       c.key.Camera,
 		Connected:    now < c.onlineUntil && c.info.Epoch != 0,

@@ -12,12 +12,15 @@ import (
 // outageCheckInterval is longer than a restart of a gateway, and than the time in which a new index node hears of all.
 const outageCheckInterval = 5 * time.Second
 
-// WatchOutages keeps the result of ListOutages current until ctx ends. It calls no peer while the cluster has no gateway.
+// WatchOutages keeps the results of ListOutages and ListCopies current until ctx ends. It calls no peer while the cluster has no gateway.
 func (s *Service) WatchOutages(ctx context.Context) error {
 	var previous []string
 	for wait.Sleep(ctx, outageCheckInterval) == nil {
-		var offline, lasting []string
+		var offline, lasting, copied []string
 		for _, gateway := range s.ListGateways(ctx) {
+			if gateway.IsCopied {
+				copied = append(copied, gateway.Name)
+			}
 			if gateway.State != client.GatewayOffline {
 				continue
 			}
@@ -27,6 +30,15 @@ func (s *Service) WatchOutages(ctx context.Context) error {
 		}
 		previous = offline
 		s.outages.Store(&lasting)
+		s.copies.Store(&copied)
+	}
+	return nil
+}
+
+// ListCopies returns the names of the gateways that had several processes at the last check.
+func (s *Service) ListCopies() []string {
+	if copies := s.copies.Load(); copies != nil {
+		return *copies
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ const (
 	offlineTimeout = 3500 * time.Millisecond
 	// exchangeTimeout bounds the wait for an index node that hangs.
 	exchangeTimeout = 250 * time.Millisecond
+	// minCopyChanges is more changes of a gateway's run than a restart and a late report cause.
+	minCopyChanges = 4
 )
 
 // presenceMethod stores a report, unless its Gateway is zero, and returns all that the node has.
@@ -26,6 +28,8 @@ type presence struct {
 	Report  client.GatewayReport
 	// Silence is the time since Report, and Uptime how long the gateway had been online by then.
 	Silence, Uptime time.Duration
+	// IsCopied says that the reports of several runs alternate.
+	IsCopied bool
 }
 
 func (p presence) isOnline() bool {
@@ -41,6 +45,9 @@ type presenceTable struct {
 type presenceEntry struct {
 	report                  client.GatewayReport
 	reportedAt, onlineSince time.Time
+	// runChangeCount counts the reports whose run differed from the previous one's, since a pause of offlineTimeout in those.
+	runChangeCount int
+	runChangedAt   time.Time
 }
 
 // exchangeReport stores reported, and returns the presence of each of gateways that has one. It forgets the others.
@@ -51,7 +58,13 @@ func (t *presenceTable) exchangeReport(now time.Time, reported presence, gateway
 	t.entries = map[record.GatewayID]presenceEntry{}
 	for _, gateway := range gateways {
 		entry, exists := previous[gateway]
+		if now.Sub(entry.runChangedAt) >= offlineTimeout {
+			entry.runChangeCount = 0
+		}
 		if gateway == reported.Gateway {
+			if entry.report.Run != reported.Report.Run {
+				entry.runChangeCount, entry.runChangedAt = entry.runChangeCount+1, now
+			}
 			if now.Sub(entry.reportedAt) >= offlineTimeout || entry.report.IsStopping {
 				entry.onlineSince = now
 			}
@@ -59,7 +72,10 @@ func (t *presenceTable) exchangeReport(now time.Time, reported presence, gateway
 		}
 		if exists {
 			t.entries[gateway] = entry
-			known = append(known, presence{gateway, entry.report, now.Sub(entry.reportedAt), entry.reportedAt.Sub(entry.onlineSince)})
+			known = append(known, presence{
+				Gateway: gateway, Report: entry.report, Silence: now.Sub(entry.reportedAt), Uptime: entry.reportedAt.Sub(entry.onlineSince),
+				IsCopied: entry.runChangeCount >= minCopyChanges,
+			})
 		}
 	}
 	return known
@@ -128,7 +144,7 @@ func (s *Service) ListGateways(ctx context.Context) []client.Gateway {
 	for _, row := range s.table.Rows() {
 		known := presences[row.Value.ID]
 		gateway := client.Gateway{
-			Name: row.Name, State: client.GatewayOffline, Endpoints: row.Value.Endpoints, Version: known.Report.Version,
+			Name: row.Name, State: client.GatewayOffline, Endpoints: row.Value.Endpoints, Version: known.Report.Version, IsCopied: known.IsCopied,
 			PullNetworks: known.Report.PullNetworks, CameraCount: known.Report.CameraCount, BacklogBytes: known.Report.BacklogBytes,
 		}
 		if known.Gateway != 0 {

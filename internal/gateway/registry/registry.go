@@ -81,7 +81,8 @@ type Service struct {
 	config   Config
 	table    *control.Table[Gateway]
 	presence presenceTable
-	outages  atomic.Pointer[[]string]
+	// outages and copies are names of gateways.
+	outages, copies atomic.Pointer[[]string]
 	// removals wakes Run.
 	removals chan struct{}
 }
