@@ -72,7 +72,7 @@ func (s *Simulation) findGatewayBacklog() error {
 	for _, c := range s.cameras {
 		for _, g := range c.gateways.gateways {
 			if a := g.agent; a != c.agent && a.core != nil {
-				return fmt.Errorf("gateway %d of camera %d has %d frames; %+v; %s", g.id, c.id, a.core.PendingFrames(), c.getRecord().GetDelegation(), c.describeState())
+				return fmt.Errorf("gateway %d of camera %d has the backlog %+v; %s", g.id, c.id, a.core.Status(s.now).Spool, c.describeState())
 			}
 		}
 	}
