@@ -45,7 +45,11 @@ func RunGatewaySeed(seed uint64, trace io.Writer) (Summary, error) {
 		kinds = append(kinds, siteFaults...)
 	}
 	s.runFor(max(s.scheduleFaultsFrom(kinds), s.scheduleFaultsFrom(gatewayFaults), faultPeriod+2*time.Second))
-	s.runUntil(recoveryTimeout, s.findGatewayBacklog)
+	uploadTimeout := recoveryTimeout
+	if s.config.MemoryLimitBytes > 0 { // The share of backfill then holds about two frames, and the uploaders take turns.
+		uploadTimeout *= 10
+	}
+	s.runUntil(uploadTimeout, s.findGatewayBacklog)
 	return s.finishRun()
 }
 
