@@ -107,8 +107,16 @@ func TestGapOfTheCameraPassesAMember(t *testing.T) {
 }
 
 func TestFailedSourceDelaysFramesUntilItIsLate(t *testing.T) {
-	faults := map[string][]mesh.NodeID{"stalled": {1, 3, 4, 5, 6}, "cut off from the owner's site": {1, 4}, "cut off from the members": {1, 3}}
-	for name, peers := range faults {
+	for name, test := range map[string]struct {
+		peers []mesh.NodeID
+		// delayedCount is the number of frames after which the viewer has caught up.
+		delayedCount int
+	}{
+		"stalled":                       {[]mesh.NodeID{1, 3, 4, 5, 6}, 7},
+		"cut off from the owner's site": {[]mesh.NodeID{1, 4}, 7},
+		"cut off from the members":      {[]mesh.NodeID{1, 3}, 17},
+	} {
+		peers, end := test.peers, 10+test.delayedCount
 		t.Run(name, func(t *testing.T) {
 			fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 				c.SetMembers(camera, 1, 1, 2, 3)
@@ -116,12 +124,12 @@ func TestFailedSourceDelaysFramesUntilItIsLate(t *testing.T) {
 				replicateFrames(c, 1, 0, 10, 1, 2, 3)
 				requireFrames(t, viewer, 0, 0, 10)
 				c.SetLinks(fanouttest.LinkDown, 2, peers...)
-				replicateFrames(c, 1, 10, 27, 1, 3)
-				requireFrames(t, viewer, 10, 10, 27)
+				replicateFrames(c, 1, 10, end, 1, 3)
+				requireFrames(t, viewer, 10, 10, end)
 				assert.False(t, viewer.NeedsOtherNode())
 
 				c.SetLinks(fanouttest.LinkUp, 2, peers...)
-				for index := 27; index < 200; index++ {
+				for index := end; index < 200; index++ {
 					replicateFrames(c, 1, index, index+1, 1, 2, 3)
 					requireFrames(t, viewer, index, index, index+1)
 				}

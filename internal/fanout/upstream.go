@@ -28,6 +28,7 @@ func (s *stream) subscribeUpstream(now media.Instant, source mesh.NodeID) {
 		}
 	}
 	isCurrent := s.accepted.listReplicatedSeries(now).Contains(media.SeriesMain) && s.caches[media.SeriesMain].lastKeyframe != 0
+	clear(s.accepted.replicatedUntil[:]) // What replaced the subscription may have stopped replication too.
 	s.upstream = &upstream{node: source, id: s.hub.lastSubscriptionID.Add(1), loading: !isCurrent}
 	s.sendSubscribe(now)
 	s.openMemberLinks()
