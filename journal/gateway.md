@@ -68,4 +68,7 @@ With one gosrt listener, 500 SRT cameras showed 74.8% of their pictures live, an
 Sixteen listeners on one port, with `SO_REUSEPORT`, gave 99.9% and 2.6 s, for 6.4 cores instead of 5.2.
 
 In the profile of that run the agent's loop takes 15%, MPEG-TS parsing 12%, sending datagrams 7% and the spool's writes 6%. gosrt's timers, the scheduler and the collector have most of the rest. No single part
-is worth a redesign at 80 to 160 cameras a core. Batched sends would gain at most those 7%.
+is worth a redesign at 65 to 105 cameras a core. Batched sends would gain at most those 7%.
+
+Those runs competed with other work at equal priority. With a higher priority the gateway took more cores (4.8 to 7.6 instead of 3.0 to 6.4), and RTMPS's p99 fell from 170 to 16 ms. The published run is that one.
+`GOGC=300` saved 6% and 23% in one run each. It is not the default, because it also doubles the heap while the disk is stalled, when 500 cameras can hold 4 GB.
