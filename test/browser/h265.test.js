@@ -71,12 +71,16 @@ test("every kind of source is live in Firefox through a node's death, and its ex
   }
   const page = await openTestPage(t, firefox);
   await signInWithLink(page, cluster, `/?cameras=${sources.map(({ cameraId }) => cameraId)}`);
-  const checkTiles = (now = Date.now()) => Promise.all(sources.map(async ({ name, cameraId }) => {
-    const tile = new Tile(page, cameraId);
-    await tile.startRecording();
-    await tile.waitForPictureTime((time) => time > now + 1000).then(() => tile.waitForMark("live")).then(() => tile.waitForMotion(2))
-      .catch((cause) => assert.fail(new Error(name, { cause })));
-  }));
+  // One call at a time, and no pixels: with concurrent reads of its canvases, Firefox can stop answering.
+  await page.evaluate(() => addEventListener("picture", ({ target, detail }) => (target.closest(".tile").pictureTime = detail.time)));
+  const checkTiles = async () => {
+    const [waiting, since] = [new Map(sources.map(({ cameraId, name }) => [cameraId, name])), Date.now() + 1000];
+    await waitUntil("every tile is live with a new picture", async () => {
+      const tiles = await page.evaluate(() => Array.from(document.querySelectorAll(".tile"), ({ dataset, pictureTime }) => ({ ...dataset, pictureTime })));
+      for (const { camera, mark, pictureTime } of tiles) if (mark === "live" && pictureTime > since) waiting.delete(Number(camera));
+      return waiting.size === 0;
+    }).catch((cause) => assert.fail(new Error(`waiting for ${[...waiting.values()]}`, { cause })));
+  };
   await checkTiles();
   const start = Date.now();
   // The page is connected to the first node, and the cameras' owners are spread over all three.
