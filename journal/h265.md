@@ -86,4 +86,7 @@ within a GOP. ffmpeg, Firefox and VLC 3 played such files, also with a change of
 - GStreamer 1.28's `eflvmux` writes invalid tags for H.265 unless its track mode is set. One of the two valid modes is multitrack, which the agent skipped without a word.
 - The first replay negotiation was a query parameter, which nodes of earlier releases refuse. It is a parameter of the `Accept` header.
   With quotes, that header needed a CORS preflight, which broke replay from any node but the page's own. The names are joined with `+`.
+- A change of size stayed in one file, as it always had for H.264. ffmpeg derives a pixel aspect ratio from the track's size and the last sample entry, so a change
+  of shape stretched the pictures, about threefold for a phone that is turned. A change of aspect ratio now starts a file, in both codecs.
+- The browser test once hung in ten runs, while it read 13 canvases of Firefox at once. The cause was not traced. It now makes one call at a time and reads no pixels there, and passed 20 runs.
 - "Half the bitrate" holds for only one of three clips with these encoders. See the figures in docs/performance.md.

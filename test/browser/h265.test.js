@@ -71,7 +71,7 @@ test("every kind of source is live in Firefox through a node's death, and its ex
   }
   const page = await openTestPage(t, firefox);
   await signInWithLink(page, cluster, `/?cameras=${sources.map(({ cameraId }) => cameraId)}`);
-  // One call at a time, and no pixels: with concurrent reads of its canvases, Firefox can stop answering.
+  // One call at a time, and no pixels: Firefox once stopped answering during concurrent reads of its canvases.
   await page.evaluate(() => addEventListener("picture", ({ target, detail }) => (target.closest(".tile").pictureTime = detail.time)));
   const checkTiles = async () => {
     const [waiting, since] = [new Map(sources.map(({ cameraId, name }) => [cameraId, name])), Date.now() + 1000];
@@ -139,7 +139,7 @@ test("a browser with no decoder shows the H.264 low rate, labeled, or else says 
       await fallbackTile.waitForMark(mark);
       await fallbackTile.waitForMotion(2);
       await fallbackTile.locator.getByText("low quality").waitFor();
-      await emptyTile.locator.getByText("This browser cannot decode H.265").waitFor();
+      await emptyTile.locator.getByText(refusesOnlyTheStream ? "this camera's H.265 profile" : "This browser cannot decode H.265").waitFor();
     };
     await checkTiles("live", "");
     await fallbackTile.locator.getByText("No H.265 decoder").waitFor();

@@ -1,4 +1,5 @@
 // What the live and the replayed feed of a tile have in common.
+import { DECODABLE_CODECS } from "../player/codecs.js";
 
 /**
  * @typedef {object} FeedStatus
@@ -8,8 +9,9 @@
  * @property {number} [liveUntil] Of a live mark: the time on readClock() by which it must be gone, unless a newer picture is drawn.
  */
 
-export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode H.265. Use Chrome or Edge on a computer with an H.265 decoder, "
-  + "or have the camera's main or low-rate video set to H.264.";
+export const UNSUPPORTED_CODEC_MESSAGE = DECODABLE_CODECS.includes("h265")
+  ? "This browser cannot decode this camera's H.265 profile or size. Have the camera set to H.265 Main, 8-bit 4:2:0, or to H.264."
+  : "This browser cannot decode H.265. Use Chrome or Edge on a computer with an H.265 decoder, or have the camera's main or low-rate video set to H.264.";
 
 /** @type {Record<string, string>} */
 export const RECORDING_STATE_LABELS = {

@@ -81,13 +81,13 @@ func TestNewIncarnationWithinAnH265GOPLosesNoPicture(t *testing.T) {
 	require.Equal(t, pictures, actual)
 }
 
-func TestChangeOfCodecStartsAFileAndChangeOfSizeDoesNot(t *testing.T) {
+func TestChangeOfCodecStartsAFileAndChangeOfScaleDoesNot(t *testing.T) {
 	var frames []media.Frame
 	var expected []string
 	for index, part := range []struct {
 		codec media.VideoCodec
 		size  string
-	}{{media.CodecH264, "96x64"}, {media.CodecH265, "96x64"}, {media.CodecH265, "160x90"}, {media.CodecH264, "96x64"}} {
+	}{{media.CodecH264, "96x64"}, {media.CodecH265, "96x64"}, {media.CodecH265, "192x128"}, {media.CodecH264, "96x64"}} {
 		encoded, pictures := encodeCodecClip(t, part.codec, part.size, "bframes=2", time.Duration(index)*1600*time.Millisecond)
 		frames, expected = append(frames, encoded...), append(expected, listDigests(pictures)...)
 	}
@@ -107,6 +107,21 @@ func TestChangeOfCodecStartsAFileAndChangeOfSizeDoesNot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, strings.Count(string(report), "video in H.265"))
 	require.Contains(t, string(report), "VLC media player")
+}
+
+// Players scale every picture of a track to its one size.
+func TestChangeOfAspectRatioStartsAFile(t *testing.T) {
+	for _, codec := range []media.VideoCodec{media.CodecH264, media.CodecH265} {
+		var frames []media.Frame
+		for index, size := range []string{"64x96", "96x64", "194x128"} {
+			encoded, _ := encodeCodecClip(t, codec, size, "bframes=0", time.Duration(index)*1600*time.Millisecond)
+			frames = append(frames, encoded...)
+		}
+		entry, digests := decodeAllFiles(t, frames)
+		require.Len(t, digests, len(frames))
+		require.Len(t, entry.Files, 2, codec)
+		require.Equal(t, 40, entry.Files[0].FrameCount, codec)
+	}
 }
 
 func TestH265SampleEntryEqualsThatOfFFmpeg(t *testing.T) {

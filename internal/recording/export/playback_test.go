@@ -126,7 +126,7 @@ func TestExportDecodesToTheSamePicturesAtTheSameTimes(t *testing.T) {
 
 func TestParameterSetsMayChangeWithinAFile(t *testing.T) {
 	first, firstPictures := encodeClip(t, "96x64", "bframes=3", 0)
-	second, secondPictures := encodeClip(t, "160x96", "bframes=0:cabac=0", 1600*time.Millisecond)
+	second, secondPictures := encodeClip(t, "144x96", "bframes=0:cabac=0", 1600*time.Millisecond)
 	third, thirdPictures := encodeClip(t, "96x64", "bframes=3", 3200*time.Millisecond)
 	_, actual := exportAndDecode(t, slices.Concat(first, second, third))
 	require.Equal(t, slices.Concat(firstPictures, secondPictures, thirdPictures), actual)

@@ -215,7 +215,7 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 		return true
 	}
 	movie, maxGap := w.movie, maxGapInFile
-	if keyframe.Track.IsVideo() && (keyframe.VideoCodec() != movie.video.codec || video.ParseEntryPoint(keyframe).Orientation != movie.video.orientation) {
+	if keyframe.Track.IsVideo() && !movie.video.canHold(keyframe, &w.parameters) {
 		return true
 	}
 	if len(movie.audio) > 0 {

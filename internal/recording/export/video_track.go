@@ -16,6 +16,9 @@ import (
 // defaultFrameInterval is the duration of the last sample if no earlier one suggests another.
 const defaultFrameInterval = movieTimescale / 30
 
+// maxAspectRatioError is the distortion that a change of picture size may cause within one track. It allows for rounded sizes.
+const maxAspectRatioError = 0.02
+
 // videoTrack is a track of one codec in movieTimescale, with a sample description for each set of parameter
 // sets. A gap is one long sample, so the last picture stays on screen.
 type videoTrack struct {
@@ -74,6 +77,19 @@ func (m *movieWriter) writePicture(frame *media.Frame, parameters *video.Paramet
 	}
 	t.addSamples(frame.Payload)
 	return m.flushIfDue(frame.CaptureTime)
+}
+
+// canHold reports whether keyframe, which has parameters, can follow the pictures of t. A track has one codec, one
+// orientation and one display size, to which players scale every picture.
+func (t *videoTrack) canHold(keyframe *media.Frame, parameters *video.ParameterSets) bool {
+	if keyframe.VideoCodec() != t.codec || video.ParseEntryPoint(keyframe).Orientation != t.orientation {
+		return false
+	}
+	if len(t.descriptions) == 0 || slices.ContainsFunc(t.descriptions, parameters.Equals) {
+		return true
+	}
+	first, next := t.descriptions[0].ParseFormat(), parameters.ParseFormat()
+	return math.Abs(float64(next.Width*first.Height-first.Width*next.Height)) <= maxAspectRatioError*float64(first.Width*next.Height)
 }
 
 // measureLag returns how far a time since the movie's start is behind the decoding time of the last sample.
