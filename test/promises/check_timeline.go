@@ -70,7 +70,11 @@ func (h *History) isStateFalse(t *timeline, state string, f *frame) bool {
 // checkNeverCapturedRangesAreEmpty covers device 0: the cluster cannot know of a clone that has not connected.
 func checkNeverCapturedRangesAreEmpty(h *History, report reportFunc) {
 	h.visitFramesInGaps("never_captured", func(p *replay, gap timeRange, f *frame) {
-		report("%v reports %v as never captured, which contains %v", p, gap, f)
+		// The simulator dates a scenario's backlog before the run, and so before the camera's registration, which no device can.
+		// Until the agent reports that backlog, a node rightly excludes all of that time.
+		if isBeforeRegistration := gap.start <= p.start && gap.end < 0 && f.ackedAt > p.time; !isBeforeRegistration {
+			report("%v reports %v as never captured, which contains %v", p, gap, f)
+		}
 	})
 }
 

@@ -141,6 +141,13 @@ func (h *testHistory) addBacklogGap(reason string) {
 	h.appendLine("replay_gap", 0, object{"replay": 2, "start_utc_us": -2_000_000, "end_utc_us": 300_000, "reason": reason})
 }
 
+// addEarlierBacklogGap moves frame 0 before the run, and adds a replay from -2 s that calls its time never captured.
+func (h *testHistory) addEarlierBacklogGap(gapStartMicroseconds int, replaySeconds float64) {
+	h.lines["capture 0"]["time_ns"], h.lines["final 0"]["capture_utc_us"] = convertSeconds(-1), -1_000_000
+	h.appendLine("replay", replaySeconds, object{"replay": 2, "start_utc_us": -2_000_000, "end_utc_us": -100_000})
+	h.appendLine("replay_gap", 0, object{"replay": 2, "start_utc_us": gapStartMicroseconds, "end_utc_us": -100_000, "reason": "never_captured"})
+}
+
 // addRecordedAudio adds one audio frame a second, which is acknowledged and replayed but not delivered.
 func (h *testHistory) addRecordedAudio() {
 	for i := range testFrameCount {
