@@ -45,7 +45,8 @@ That is more exact than `frame_num`: it shows that a missing picture is harmless
 - A missing IDR picture restarts the order count, and with a long-term reference the next picture's set can still match. A repeated order count shows it.
 
 x265 uses neither predicted sets nor long-term pictures, and no conformance stream was at hand. Those are tested with headers written from the standard, and
-predicted sets also against mediacommon. No hardware encoder was tested.
+predicted sets also against mediacommon. No hardware encoder was run. In a one-time check, the headers in mediacommon's tests, which include NVENC, Quick Sync and
+an Avigilon camera, all parsed, and the seven test clips of libde265 and cros-codecs passed through with no damage mark and the same pictures.
 
 For plain UDP, H.264 slices are parsed to their last macroblock. For H.265 the entry points of wavefronts and tiles give the sizes of all rows but the last,
 from the header alone. A hidden loss within a picture is at least 16 datagrams, or 20 kB, which is more than a row. Encoders without entry points remain a known issue.
