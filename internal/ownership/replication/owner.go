@@ -115,7 +115,7 @@ func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *foll
 	case typeDurable:
 		r.markSynced(s, copySecond, m.sequences)
 	case typeDropped:
-		f.markSlow(now)
+		r.markSlow(now, f)
 		r.dropFrames(s, m.sequences)
 	case typeResume:
 		if m.attempt == f.attempt {

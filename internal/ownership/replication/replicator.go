@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -15,8 +16,10 @@ type Replicator struct {
 	streams media.CameraMap[stream]
 	// sweptStreams holds the streams that may have a timeout. A stream enters with any input, and leaves once it is idle.
 	sweptStreams []*stream
-	memory       memoryBudget
-	statistics   Statistics
+	// slowMembers holds, for each member that was overdue for any camera, the end of its slowDuration.
+	slowMembers map[mesh.Member]media.Instant
+	memory      memoryBudget
+	statistics  Statistics
 	// acceptedFrames is scratch space.
 	acceptedFrames []liveFrame
 
@@ -26,9 +29,10 @@ type Replicator struct {
 // New returns a Replicator with no cameras, which appends to effects.
 func New(config Config, effects *Effects) *Replicator {
 	return &Replicator{
-		config:  config,
-		effects: effects,
-		memory:  memoryBudget{limitBytes: config.MemoryLimitBytes},
+		config:      config,
+		effects:     effects,
+		slowMembers: map[mesh.Member]media.Instant{},
+		memory:      memoryBudget{limitBytes: config.MemoryLimitBytes},
 	}
 }
 
@@ -80,6 +84,7 @@ func (r *Replicator) Tick(now media.Instant) {
 		return
 	}
 	r.nextSweepAt = now.Add(sweepInterval)
+	maps.DeleteFunc(r.slowMembers, func(_ mesh.Member, slowUntil media.Instant) bool { return now >= slowUntil })
 	isSettleDue := now >= r.nextSettleAt
 	if isSettleDue {
 		r.nextSettleAt = now.Add(settleInterval)

@@ -35,7 +35,10 @@ type unsyncedFrame struct {
 	requestedAt media.Instant
 }
 
-func (f *follower) markSlow(now media.Instant) { f.slowUntil = now.Add(slowDuration) }
+func (r *Replicator) markSlow(now media.Instant, f *follower) {
+	f.slowUntil = now.Add(slowDuration)
+	r.slowMembers[f.member] = f.slowUntil
+}
 
 // GetStoringNode returns the node that takes the second copies of a camera that this process serves, or zero.
 func (r *Replicator) GetStoringNode(camera media.CameraID) mesh.NodeID {
@@ -45,14 +48,15 @@ func (r *Replicator) GetStoringNode(camera media.CameraID) mesh.NodeID {
 	return 0
 }
 
-// getStoragePenalty ranks the followers for the second copy. Zero is the best.
-func (r *Replicator) getStoragePenalty(now media.Instant, f *follower) int {
+// getStoragePenalty ranks the followers for the second copy. Zero is the best. One that does not store this camera
+// may have had no occasion to be slow for it, so the other cameras count too.
+func (r *Replicator) getStoragePenalty(now media.Instant, s *stream, f *follower) int {
 	switch health := r.config.FindHealth(f.member); {
 	case health == nil:
 		return 3
 	case !health.IsWritable():
 		return 2
-	case health.Degraded || now < f.slowUntil:
+	case health.Degraded || now < f.slowUntil || f != s.storingFollower && now < r.slowMembers[f.member]:
 		return 1
 	default:
 		return 0
@@ -65,11 +69,11 @@ func (r *Replicator) chooseStoringFollower(now media.Instant, s *stream) *follow
 	if len(s.followers) == 1 {
 		return replica
 	}
-	replicaPenalty := r.getStoragePenalty(now, replica)
+	replicaPenalty := r.getStoragePenalty(now, s, replica)
 	if replicaPenalty == 0 {
 		return replica
 	}
-	switch standbyPenalty := r.getStoragePenalty(now, &s.followers[1]); {
+	switch standbyPenalty := r.getStoragePenalty(now, s, &s.followers[1]); {
 	case replicaPenalty < standbyPenalty:
 		return replica
 	case standbyPenalty < replicaPenalty:
@@ -125,22 +129,27 @@ func (r *Replicator) getOverdueTime(frame *unsyncedFrame) media.Instant {
 }
 
 // repeatSecondCopies sends the storing follower the frames that no follower was asked for, or that the other has not synced in time.
-// The storing follower counts as slow if it is itself behind the owner's disk.
+// While the owner's own disk is overdue too, the cause is probably common to all disks, and it repeats only what a follower has lost.
 func (r *Replicator) repeatSecondCopies(now media.Instant, s *stream) {
 	if now < s.copiesDueAt {
 		return
 	}
-	f := s.storingFollower
+	if slices.ContainsFunc(s.unsynced, func(frame unsyncedFrame) bool {
+		return frame.storingNode != 0 && now >= r.getOverdueTime(&frame) && !s.ledger.synced[copyOwner].Contains(frame.Sequence)
+	}) {
+		r.slowMembers[r.config.Self] = now.Add(slowDuration)
+	}
+	f, isOwnDiskSlow := s.storingFollower, now < r.slowMembers[r.config.Self]
+	hasLostFollower := slices.ContainsFunc(s.followers, func(other follower) bool { return r.config.FindHealth(other.member) == nil })
 	s.copiesDueAt = media.Never
 	for index := range s.unsynced {
 		frame := &s.unsynced[index]
 		overdueAt := r.getOverdueTime(frame)
 		switch s.copiesDueAt = min(s.copiesDueAt, overdueAt); {
 		case now < overdueAt || s.ledger.synced[copySecond].Contains(frame.Sequence):
+		case isOwnDiskSlow && frame.storingNode != 0 && !hasLostFollower:
 		case frame.storingNode == f.member.Node:
-			if s.ledger.synced[copyOwner].Contains(frame.Sequence) {
-				f.markSlow(now)
-			}
+			r.markSlow(now, f)
 		case !f.isSynchronized || r.isCongested(f, mesh.KindBackfill):
 			return
 		default:

@@ -128,9 +128,20 @@ func TestStandbyTakesTheSecondCopyWithNoResendByTheCamera(t *testing.T) {
 func TestSlowDisksOfAllMembersCauseNoThirdCopy(t *testing.T) {
 	c := newThreeMemberCluster(t)
 	c.submitLive(t, 0, 2)
-	c.runFor(4 * time.Second)
+	c.runFor(2 * time.Second)
+	c.first.commitAppended(nil)
+	c.runFor(slowDuration / 2)
 	assert.Empty(t, c.third.appended)
 	assert.Empty(t, c.first.durable)
+}
+
+func TestUnwatchedFramesAreNotRepeatedToAStandbyThatIsSlowForAnotherCamera(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.second.isStopped, c.third.isStopped = true, true
+	c.submitLive(t, 0, 1)
+	c.submitUnwatched(t, 0, 1)
+	c.runFor(time.Second)
+	assert.Equal(t, 3, c.sentFrameCount)
 }
 
 func TestCopiesOfTwoFollowersAreNotAcknowledgedWithoutTheOwners(t *testing.T) {

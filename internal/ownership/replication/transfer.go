@@ -84,7 +84,7 @@ func (r *Replicator) probeOverdueFollowers(now media.Instant, s *stream) {
 	for index := range s.followers {
 		if f := &s.followers[index]; f.isAnswerDue() && now.Sub(f.progressAt) >= probeTimeout {
 			if s.isServing {
-				f.markSlow(now)
+				r.markSlow(now, f)
 			}
 			r.sendProbe(now, s, f)
 		}
