@@ -3,8 +3,8 @@ package main
 import (
 	"cmp"
 
-	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
 )
@@ -15,7 +15,7 @@ func (p *profile) addLocalAddresses() {
 	defaults := config.NewDefault()
 	nodes, authorityPEM, err := cluster.ReadLocalNodes(cmp.Or(p.ControlDirectory, defaults.ControlDirectory()))
 	if err == nil && string(authorityPEM) == p.CertificateAuthority {
-		p.addAddresses(api.ListAddresses(nodes))
+		p.addAddresses(control.ListViewerAddresses(nodes))
 	}
 }
 

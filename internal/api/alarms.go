@@ -51,7 +51,7 @@ func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 		c.markLocalAnswer()
 	}
 	return client.AlarmList{
-		Alarms: s.listAlarms(state, c.principal.Grant), Addresses: ListAddresses(s.Nodes.List()),
+		Alarms: s.listAlarms(state, c.principal.Grant), Addresses: s.Nodes.ListViewerAddresses(),
 		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
 	}, nil
 }

@@ -9,29 +9,10 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 )
 
 const basePolicy = "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; " +
 	"form-action 'self'; frame-ancestors 'none'; connect-src 'self'"
-
-// ListAddresses returns the distinct base URLs of the nodes that take viewers. It omits those of the cluster before
-// a restore, which accept the same credentials and would execute the requests of a drill. The failure domains take
-// turns, so that a client which tries the addresses in order does not wait for each node of a lost site.
-func ListAddresses(nodes []control.NodeInfo) []string {
-	turns, counts := map[mesh.NodeID]int{}, map[control.Domain]int{}
-	for _, node := range nodes {
-		turns[node.ID] = counts[node.GetDomain()]
-		counts[node.GetDomain()]++
-	}
-	addresses := make([]string, 0, len(nodes))
-	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b control.NodeInfo) int { return turns[a.ID] - turns[b.ID] }) {
-		if node.IsServing() && !node.PredatesRestore && !slices.Contains(addresses, node.APIURL) {
-			addresses = append(addresses, node.APIURL)
-		}
-	}
-	return addresses
-}
 
 // applyBrowserPolicy lets a console served by any node call this one, and refuses every other
 // origin. Credentials are never cookies, so a request forged by another site carries none.

@@ -121,5 +121,5 @@ func TestAddressesAlternateBetweenFailureDomains(t *testing.T) {
 	for index, address := range []string{"a1", "a2", "a3", "b1", "b2", "c1"} {
 		nodes = append(nodes, control.NodeInfo{ID: mesh.NodeID(index + 1), APIURL: address, FailureDomain: address[:1]})
 	}
-	assert.Equal(t, []string{"a1", "b1", "c1", "a2", "b2", "a3"}, ListAddresses(nodes))
+	assert.Equal(t, []string{"a1", "b1", "c1", "a2", "b2", "a3"}, control.ListViewerAddresses(nodes))
 }

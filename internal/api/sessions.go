@@ -97,7 +97,7 @@ func (s *Server) describeSession(session auth.Session) client.Session {
 		ExpiresAt:   convertOptionalTime(session.SessionExpiry()),
 		User:        describeIdentity(session.Name, session.Grant),
 		HasPassword: session.HasPassword,
-		Addresses:   ListAddresses(s.Nodes.List()),
+		Addresses:   s.Nodes.ListViewerAddresses(),
 	}
 	for _, node := range s.Nodes.List() {
 		if node.PredatesRestore {

@@ -130,7 +130,7 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 
 func TestClientsAreNotSentToNodesThatPredateARestore(t *testing.T) {
 	nodes := []control.NodeInfo{{APIURL: "https://production", PredatesRestore: true}, {APIURL: "https://drill"}}
-	require.Equal(t, []string{"https://drill"}, ListAddresses(nodes))
+	require.Equal(t, []string{"https://drill"}, control.ListViewerAddresses(nodes))
 }
 
 func TestDrainingNodeSavesNoFramesWithoutAQuorum(t *testing.T) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/gateway/registry"
 )
 
@@ -11,7 +10,7 @@ func (n *node) buildGateways() *registry.Service {
 		Fleet:         n.fleet,
 		Ownership:     n.ownership,
 		Index:         n.index,
-		ListAddresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+		ListAddresses: n.cluster.Nodes().ListViewerAddresses,
 		AuthorityPEM:  n.cluster.GetAuthorityPEM(),
 		SigningKey:    n.cluster.Secrets().SignInKey,
 		Now:           n.readClusterTime,

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/api/live"
 )
 
@@ -12,7 +11,7 @@ func (n *node) buildLive() *live.Handler {
 		Mesh:           n.mesh,
 		AttachSocket:   live.AttachSocket,
 		ListNodes:      n.cluster.Nodes().List,
-		Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+		Addresses:      n.cluster.Nodes().ListViewerAddresses,
 		LacksQuorum:    n.lacksQuorum,
 		MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
 		Logger:         n.logger,

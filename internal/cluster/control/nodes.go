@@ -61,6 +61,8 @@ type NodeTable struct {
 	store Store
 	table *Table[NodeInfo]
 	nodes atomic.Pointer[[]NodeInfo]
+	// viewerAddresses follows nodes, since each viewer's connection compares it every second.
+	viewerAddresses atomic.Pointer[[]string]
 }
 
 // NewNodeTable returns a NodeTable that holds the last known nodes. If onChange is not nil, it
@@ -68,6 +70,7 @@ type NodeTable struct {
 func NewNodeTable(store Store, logger *slog.Logger, onChange func([]NodeInfo)) *NodeTable {
 	t := &NodeTable{store: store}
 	t.nodes.Store(new([]NodeInfo))
+	t.viewerAddresses.Store(&[]string{})
 	byName := map[string]NodeInfo{}
 	t.table = NewTable(TableConfig[NodeInfo]{Store: store, Schema: NodeSchema, Logger: logger, OnChange: func(changes []Change[NodeInfo]) {
 		for _, change := range changes {
@@ -79,6 +82,7 @@ func NewNodeTable(store Store, logger *slog.Logger, onChange func([]NodeInfo)) *
 		}
 		nodes := slices.SortedFunc(maps.Values(byName), func(a, b NodeInfo) int { return cmp.Compare(a.ID, b.ID) })
 		t.nodes.Store(&nodes)
+		t.viewerAddresses.Store(new(ListViewerAddresses(nodes)))
 		if onChange != nil {
 			onChange(nodes)
 		}
