@@ -56,3 +56,21 @@ with a p90 of 345 and 348 ms. The 779 ms is about two election timeouts, as afte
 - The calls first used HTTP/1, where cancelling the slower copy of a request closes its connection. With
   three race-enabled test runs on two busy cores, calls failed with TLS handshake timeouts. They use HTTP/2
   now; its gain under that load was not measured by itself.
+
+## Once takeovers needed no commit
+
+A [takeover by promise](../docs/takeover.md) took etcd out of the deadline, so three mechanisms lost their purpose.
+
+| deleted | what replaces it |
+| --- | --- |
+| The forced election when the mesh suspects the leader or finds it degraded | etcd's own timeout. A leader that stays slow hands over by the rule for [stalling voters](stalling-voters.md). |
+| The election timeout of 540 ms for members with a domain, which relied on the forced election | 225 ms for all. With two domains there is no standby, and a takeover still waits for an election. |
+| A copy of each request to another voter every 60 ms | One voter at a time, the reachable ones first, with a timeout of 750 ms that doubles. Hedging sent each slow commit to all six voters, and each copy was a log entry. |
+
+After the deletion, revocations took at most 353 ms in `fencing` and 15 ms in `power-failure`, in one run each.
+
+Two things stay:
+
+- **Our own calls in place of etcd's client.** That client waits over 5 s for a proposal that went to a dead leader, and cannot tell whether it was applied. A revocation has 1.5 s. It
+  would also need a gRPC listener, and knows nothing of the lineages that separate a restored cluster from the old one.
+- **Following two voters.** A commit returns once the node's own mirror has it. With one voter that is paused, the table above shows 1.5 s for that.

@@ -48,3 +48,14 @@ sample, so some nodes never started limits. The full queue also held heartbeats 
 - A route that becomes over 120 ms longer now limits the unwatched cameras that cross it for 10 to 25 s.
 
 A site's internet link is tested only in the closed loop, because the simulator limits all sites together.
+
+## With three members
+
+A watched camera's frames go to both other sites, so moving its replica to the third site took nothing off the link. The rule and its detector were deleted; 49767cde added them.
+The scenario of the table above, one run each on a busy host, in percent on time:
+
+| version | 25 Mbit/s | 17 Mbit/s |
+| --- | --- | --- |
+| two members | 100 | 94.2 |
+| three members, with the rule | not run | 96.7 |
+| three members, without it, and a watched camera's standby counts in the scopes | 100 | 97.8 |

@@ -45,5 +45,46 @@ spool until the stalls end.
 ## Considered and not built
 
 - A base delay of 1 s for all unwatched takeovers. It would spare the first false suspicion too, and add that second to every real failure.
-- Rebalancing only the streaming cameras. Only members know which those are, so the nodes would have to exchange measured loads.
+- Rebalancing only the streaming cameras. Only members know which those are, so the nodes would have to exchange measured loads. They [now do](measured-load.md).
 - Evacuating a subcluster at once when all its nodes are stopping. An upgrade stops all nodes, and cameras do not return.
+
+## Most hosts stall at once
+
+At full scale `noisy-hosts` still missed every target. Six of its nine nodes pause for 10 to 32% of the time. The history and the logs of one run showed four causes:
+
+1. **Only a minority can be degraded,** and only after a pause of about 300 ms. One node was degraded for most of the run, and watched cameras left it for the five others that stalled.
+2. **The shortage controller took each pause for a lack of CPU.** Its timer expires during the pause, so the next sample of the poll interval is the pause itself. One node's cameras
+   were limited for 22 s on end.
+3. **A node dropped its socket's backlog after each pause,** because the rule for unwatched video looked only at a datagram's age. That was 4 to 7% of the datagrams of the worst nodes, and
+   the controller counted it as loss.
+4. **Viewers stayed** on the nodes that stalled.
+
+| change | reason |
+| --- | --- |
+| Each node measures its own pauses, and says `Stalling` if enough others have under a quarter of them. | A peer's measure needs a suspicion, and differs between peers. `Degraded` takes a node out of service, so it must stay a minority. `Stalling` is only a preference, which the CPU of the steady nodes limits. |
+| Unwatched video is dropped only once the backlog has lasted 32 ms. | A node with CPU to spare empties the socket sooner. |
+| The controller discards an interval with a pause of 100 ms, up to five in a row. | No limit prevents a pause. The cost is that polls of over 100 ms start limits 1 s later. |
+| New roles go to the nodes with the fewest pauses of any length. | The two mildest hosts were marked only after 7 and 9 s. Until then they got a share of the cameras, which had to move again. |
+| A stalling replica or standby is replaced only if both stall. | Either can accept a frame. Each replacement was a commit and a new epoch. |
+| Unwatched cameras stay for 2 minutes. | See below. |
+
+One run each, on a shared machine whose load average was 25 to 50 except where stated. The protocol changed between the second and third rows too, so that step is not the gain of one change.
+
+| version | on time, % | delay p99, ms | frozen, % | epoch changes | bytes | acknowledgement p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| before (load 10) | 99.924 | 679 | 1.68 | 1,917 | 1.150 | 10.9 |
+| `Stalling` moves cameras and viewers, two members | 99.837 | 862 | 2.43 | 1,419 | 1.140 | 27.3 |
+| the same with three members | 99.906 | 550 | 1.19 | 2,366 | 1.125 | 4.4 |
+| + no drop after a pause, and 30 ms before the controller's sample | 99.973 | 562 | 1.20 | 2,268 | 1.117 | 2.2 |
+| + steadiest nodes, fewer replacements; unwatched cameras leave after 8 s | 99.959 | 630 | 1.22 | 1,684 | 1.115 | 3.0 |
+| the same, and unwatched cameras stay | 99.940 | 546 | 1.16 | 981 | 1.115 | 3.2 |
+
+With two members the mark made things worse. Every move was a commit through voters that stalled, and a fifth of the time was frozen in the two seconds with most moves.
+
+Moving the 360 unwatched cameras after 8 s cost exactly the bytes that it saved in the next 20 s, and 700 epoch changes. So they wait until the stalls have lasted several times as long.
+
+### Wrong guesses
+
+- **A short wait after a late timer keeps the pause out of the sample.** Often the first poll came later than those 30 ms, behind the mesh's backlog. A log of each start of limits showed shard
+  waits of 217 to 596 ms, which were the pauses' own lengths. A peer also reuses a report for up to 1 s, so one sample counted as two intervals.
+- **Extend `Degraded` to a majority.** It would have needed no new wiring, but two thirds of the nodes would have failed `/readyz` and refused viewers.

@@ -47,6 +47,5 @@ for each node. In a profile of `region`, the ownership packages took under 3% of
 
 ## What remains
 
-- A subcluster that was evacuated stays nearly empty until new cameras arrive. Draining another one is the only way to move cameras back.
-- Load is a count of cameras. An idle or offline camera counts as much as one that streams.
+- Between subclusters, load is a count of cameras. [Within one it is measured, and evacuated cameras return](measured-load.md).
 - Every node still decodes every changed record, and keeps all of them.
