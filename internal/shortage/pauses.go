@@ -9,7 +9,7 @@ import (
 const (
 	// minPause exceeds the time for which Linux throttles a process that has used its CPU quota, which is a shortage.
 	minPause = 100 * time.Millisecond
-	// A node that is that late in more than maxPausedCount updates in a row lacks CPU.
+	// A node that is that late in more than maxPausedCount updates in a row lacks CPU. So does one whose shards were slow before.
 	maxPausedCount = 5
 )
 
@@ -20,7 +20,12 @@ type pauseFilter struct{ pausedCount int }
 // filterSigns takes the measurements of an update that is late by delay. After a pause, it clears their delays and losses, and
 // returns zero in place of shardWait.
 func (f *pauseFilter) filterSigns(delay, shardWait time.Duration, cameras []controller.Camera, feeds []controller.Feed) time.Duration {
-	if f.pausedCount++; max(delay, shardWait) < minPause {
+	switch {
+	case max(delay, shardWait) >= minPause:
+		f.pausedCount++
+	case shardWait >= controller.MinShardWait:
+		f.pausedCount = maxPausedCount + 1
+	default:
 		f.pausedCount = 0
 	}
 	if f.pausedCount == 0 || f.pausedCount > maxPausedCount {

@@ -20,7 +20,9 @@ func TestOnlyALastingDelayOfTheShardsIsASignOfAShortage(t *testing.T) {
 		return isKept
 	}
 	assert.False(t, keepsSigns(time.Second, time.Millisecond))
-	assert.True(t, keepsSigns(0, minPause-time.Millisecond))
+	assert.True(t, keepsSigns(0, controller.MinShardWait))
+	assert.True(t, keepsSigns(0, time.Second))
+	assert.True(t, keepsSigns(0, time.Millisecond))
 	for range maxPausedCount {
 		assert.False(t, keepsSigns(0, time.Second))
 	}

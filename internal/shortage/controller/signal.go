@@ -17,8 +17,8 @@ const (
 	spreadFactor  = 2
 	// minQueueDelay is the uplink delay that shows a queue behind a loss.
 	minQueueDelay = 15 * time.Millisecond
-	// minShardWait is several times the longest poll of a shard that has a CPU.
-	minShardWait = 20 * time.Millisecond
+	// MinShardWait is several times the longest poll of a shard that has a CPU.
+	MinShardWait = 20 * time.Millisecond
 	// A shared queue delays every frame, and a weak radio link only its own. The delay of a scope is
 	// therefore the one that all but 1/delayRankDivisor of its samples reach.
 	delayRankDivisor = 5
@@ -170,4 +170,4 @@ func (e *evidence) hasQueue(minCount int) bool {
 	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.lacksCPU()
 }
 
-func (e *evidence) lacksCPU() bool { return e.ShardWaits.findSharedDelay(1) >= minShardWait }
+func (e *evidence) lacksCPU() bool { return e.ShardWaits.findSharedDelay(1) >= MinShardWait }
