@@ -187,6 +187,26 @@ func TestReplacedMemberGetsFramesFromItsSourceAtOnce(t *testing.T) {
 	})
 }
 
+func TestFormerMemberThatMissedTheEpochPassesOnNoFrameUnderItsOwn(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewer := openViewer(c.Hubs[5], fanout.Subscription{})
+		c.PublishFrames(camera, 1, 1, 0, 3)
+		requireFrames(t, viewer, 0, 0, 3)
+		c.SetLinks(fanouttest.LinkFull, 1, 2)
+		c.Hubs[1].SetMembers(camera, 10, 1, 5, 3)
+		c.SetLinks(fanouttest.LinkUp, 1, 2)
+		c.PublishFrames(camera, 10, 1, 3, 6)
+		items := takeItems(viewer)
+		time.Sleep(time.Second / 2)
+		items = append(items, takeItems(viewer)...)
+		require.Len(t, items, 3)
+		for _, item := range items {
+			assert.EqualValues(t, 10, item.Epoch)
+		}
+	})
+}
+
 func TestViewerOfAFailedSiteResumesAtTheTakeover(t *testing.T) {
 	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetMembers(camera, 1, 1, 2, 3)
