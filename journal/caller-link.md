@@ -18,8 +18,8 @@ browser that has no access to the camera thus leaves it usable.
 A revocation would strand the last second of the call and a dead gateway's spool. An end therefore marks the row, and then replaces the secret by none.
 An index node completes the second step after a crash, and ends expired links. The first version did that with an ordinary rotation, which also ends a revocation that commits in between.
 
-The timeline called all time after a camera's last report "not uploaded yet". For an ended call that stayed so for ever, and each export warned of pending footage. It now says `unknown`:
-`never_captured` would need proof, and a gateway that is cut off may still hold frames.
+The timeline called all time after a camera's last report "not uploaded yet". For an ended call that stayed so for ever, and each export warned of pending footage. The first fix
+went by the link's end. It was removed once gateways reported the end of any source, which also keeps the warning while a dead gateway may hold frames.
 
 Ended calls are hidden, not deleted. Their rows name the footage, and decide its retention.
 
@@ -39,4 +39,5 @@ A shorter timeout was not tried. Each reconnection restarts the sender's bitrate
 
 - A gateway accepted a secret from its list just after the end, and the phone waited 10 s for ICE before it asked why. It now reads the link's state whenever its video stops.
 - A caller who tapped the link twice had two tabs with one token. They replaced each other 29 times in 15 s. The older tab now stops.
+- An export of a phone that was turned had both shapes in one MP4 file, which players stretch. A change of shape now starts a new file.
 - With all nodes dead, the page said "Live". The gateway now confirms its own connection each second.

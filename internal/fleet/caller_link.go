@@ -8,7 +8,6 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -64,12 +63,6 @@ func (l *CallerLink) IsOpen(now media.Timestamp) bool { return l.EndedAt == 0 &&
 // HasExpired reports whether the link lasted until its expiry.
 func (l *CallerLink) HasExpired(now media.Timestamp) bool {
 	return now >= l.ExpiresAt && l.EndedAt == 0 || l.EndedAt >= l.ExpiresAt
-}
-
-// HasSettled reports whether the link ended long enough ago for a running gateway to have uploaded its last frames.
-func (l *CallerLink) HasSettled(now media.Timestamp) bool {
-	const uploadDuration = 5 * time.Second
-	return l.EndedAt != 0 && now.Sub(l.EndedAt) > uploadDuration
 }
 
 // GetCallerLink returns nil unless c is a caller's camera.

@@ -86,7 +86,6 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 		return recording.Camera{}, false
 	}
 	registration := recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
-	registration.HasEnded = camera.IsEndedCall() && camera.GetCallerLink().HasSettled(n.readClusterTime())
 	if record, hasRecord := n.ownership.Lookup(id); hasRecord {
 		registration.Record, registration.HasUnusedKey = record, record.EnrolledSpool == 0
 		registration.SharedKeyEnd = max(record.GetSharedKeyEnd(), n.devices.GetSharedKeyEnd(id, record.RotatedAt))

@@ -138,7 +138,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateNotUploaded, isBackfilled, pendingHoles},
 		// The frame interval on either side of lost frames belongs to their gap.
 		{StateLost, isBackfilled, listBorders(lost, slices.Concat(lost, stored.saved, stored.paused), maxStep)},
-		{StateNotUploaded, isBackfilled && !c.registration.HasEnded && !c.backlog.HasSourceEnded, []media.TimeRange{{Start: unreportedFrom, End: times.End}}},
+		{StateNotUploaded, isBackfilled && !c.backlog.HasSourceEnded, []media.TimeRange{{Start: unreportedFrom, End: times.End}}},
 		{StateUnknown, true, always},
 	})
 }

@@ -91,8 +91,6 @@ type Camera struct {
 	CreatedAt media.Timestamp
 	// HasUnusedKey is set while no device has connected with the current stream key.
 	HasUnusedKey bool
-	// HasEnded is set once the camera captures no more, so that no report will describe the times after its last.
-	HasEnded bool
 	// SharedKeyEnd is the time before which several devices may have captured, so that one's pause proves nothing.
 	SharedKeyEnd media.Timestamp
 	// Record is the camera's ownership record, or nil.

@@ -83,6 +83,9 @@ async function verifyExport(cameraId, start, savedUntil) {
   for (const [, name] of summary.matchAll(/file "(.*\.mp4)"/g)) {
     const { stderr } = await runCommand("ffmpeg", ["-v", "error", "-i", join(directory, name), "-vsync", "vfr", "-f", "null", "-"]);
     assert.equal(stderr, "", name);
+    const probeFlags = ["-v", "error", "-select_streams", "v", "-show_entries", "frame=width,height", "-of", "json"];
+    const { frames } = JSON.parse((await runCommand("ffprobe", [...probeFlags, join(directory, name)])).stdout);
+    assert.equal(new Set(frames.map(({ width, height }) => width > height)).size, 1, `players would stretch a part of ${name}`);
   }
   return summary;
 }
