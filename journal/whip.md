@@ -51,7 +51,7 @@ pion reads a shared UDP port in one goroutine, which needs 0.2 cores for 90,000 
 | The same with a mutex for each socket, which the reader only tries | 0 of 5.7 million | yes |
 
 The second row's buffers stayed full for 10 s, so that was no short stall. The likely cause is writers that were descheduled while they held the mutex. The rows are single runs at
-different loads, so they do not say exactly what each step gains. The last took 5.0 cores. One goroutine remains the limit of a port.
+different loads, so they do not say exactly what each step gains. The last took 5.0 cores, and 6.0 with no drop in a later run at a higher priority. One goroutine remains the limit of a port.
 
 ## ffmpeg
 
