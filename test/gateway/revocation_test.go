@@ -60,9 +60,14 @@ func TestRevokedSecretIsRefusedAlsoByAGatewayThatHasNotHeardOfIt(t *testing.T) {
 	_, err = f.admin.RotateKey(t.Context(), camera.ID)
 	require.NoError(t, err)
 	waitForEnd(t, "the push whose secret was replaced", ended)
+	// The gateway may have read only the start of the waiting video, which is within captureTolerance of the revocation.
+	beforeRotation := client.NewTimeRange(f.period.Start.Time(), rotatedAt)
+	savedCount := f.countPictures(camera, beforeRotation)
 	require.NoError(t, f.admin.ApproveFootage(t.Context(), camera.ID))
-	waitUntil(t, "the withheld footage is saved", func() bool {
-		return f.countPictures(camera, client.NewTimeRange(revokedAt.Add(captureTolerance), rotatedAt)) > 0
+	waitUntil(t, "the withheld footage is saved", func() bool { return f.countPictures(camera, beforeRotation) > savedCount })
+	waitUntil(t, "the gateway has no backlog", func() bool {
+		gateways, err := f.admin.ListGateways(t.Context())
+		return err == nil && gateways[0].BacklogBytes == 0
 	})
 }
 
