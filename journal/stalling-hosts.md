@@ -83,6 +83,22 @@ With two members the mark made things worse. Every move was a commit through vot
 
 Moving the 360 unwatched cameras after 8 s cost exactly the bytes that it saved in the next 20 s, and 700 epoch changes. So they wait until the stalls have lasted several times as long.
 
+The final version against 4d931238, alternately on a quiet machine of 32 cores, three runs each:
+
+| version | on time, % | delay p99, ms | frozen, % | epoch changes | bytes | acknowledgement p99, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4d931238 | 99.831, 99.852, 99.992 | 658, 704, 621 | 1.96, 2.03, 1.59 | 1,572, 1,735, 1,692 | 1.134, 1.139, 1.138 | 18.1, 19.0, 12.4 |
+| 360aa9b3 | 99.995, 99.993, 99.980 | 518, 505, **568** | 1.06, 0.99, 1.12 | 806, 825, 759 | 1.106, 1.106, 1.103 | 1.5, 1.6, 1.6 |
+
+The target for the delay is 550 ms. In the traced runs, most late frames and most frozen time fell in the first 10 s, before the last host was marked. The worst cameras were taken over
+two or three times in the first 3 s, each time by a member that stalled next.
+
+### The cost under a real lack of CPU
+
+`overload.sh` at 0.8 of `quarter-county`, with the three nodes on one core, one run each: 4d931238 had 99.975% on time, three members 93.5%, and that without the two rules for pauses 95.4%.
+Most of the loss therefore has another cause, probably the watched frames that now go to a third node. Since then the controller discards nothing once the shards were slow before
+the pause. That change was not measured.
+
 ### Wrong guesses
 
 - **A short wait after a late timer keeps the pause out of the sample.** Often the first poll came later than those 30 ms, behind the mesh's backlog. A log of each start of limits showed shard

@@ -6,28 +6,26 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
 const heartbeatInterval = 50 * time.Millisecond
 
-// Heartbeat goes over every open link on every tick, in CBOR. Its echo of the latest heartbeat from that
+// Heartbeat goes over every open link on every tick. Its echo of the latest heartbeat from that
 // peer completes a round trip.
 type Heartbeat struct {
-	SentAt         media.Instant `cbor:"1,keyasint"`
-	WallOffset     wallOffset    `cbor:"2,keyasint"`
-	EchoProcess    ProcessID     `cbor:"3,keyasint"`
-	EchoSentAt     media.Instant `cbor:"4,keyasint"`
-	EchoReceivedAt media.Instant `cbor:"5,keyasint"`
+	SentAt         media.Instant `cbor:"-"`
+	WallOffset     wallOffset    `cbor:"-"`
+	EchoProcess    ProcessID     `cbor:"-"`
+	EchoSentAt     media.Instant `cbor:"-"`
+	EchoReceivedAt media.Instant `cbor:"-"`
 	Health         Health        `cbor:"6,keyasint,omitzero"`
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
 	// NeedsLink is set while the sender keeps the link open.
-	NeedsLink bool          `cbor:"9,keyasint,omitempty"`
-	PollDelay time.Duration `cbor:"10,keyasint,omitempty"`
+	NeedsLink bool          `cbor:"-"`
+	PollDelay time.Duration `cbor:"-"`
 	LatePeers []NodeID      `cbor:"11,keyasint,omitempty"`
 	// StallTime is the sender's stallMeter.recent. It and Load are zero outside the sender's subcluster.
 	StallTime time.Duration `cbor:"12,keyasint,omitempty"`
@@ -44,7 +42,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 	defer ticker.Stop()
 	var loopTickCount int64
 	tickedAt := media.Now()
-	m.heartbeat = NewHeartbeat(readWallOffset())
+	m.setHeartbeat(NewHeartbeat(readWallOffset()))
 	m.publishView()
 	for {
 		select {
@@ -123,7 +121,7 @@ func (m *Mesh) sendHeartbeats() {
 	if !slices.Equal(next.SlowPeers, m.heartbeat.SlowPeers) {
 		m.isViewStale.Store(true)
 	}
-	m.heartbeat = next
+	m.setHeartbeat(next)
 	m.metrics.reachablePeers.Set(float64(len(reachablePeers)))
 	for _, p := range m.sortedPeers {
 		m.sendHeartbeat(p)
@@ -135,17 +133,22 @@ func (m *Mesh) sendHeartbeat(p *peer) {
 	if p.session.Load() == nil || !p.fillEcho(&next) {
 		return
 	}
+	body := m.outsideHeartbeatBody
 	if p.role.isLocal {
-		next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), m.getLoad()
+		body = m.localHeartbeatBody
 	}
 	next.NeedsLink, next.SentAt = m.needsLink(p), media.Now()
-	message, _ := cbor.Marshal(next) // Every field is encodable.
-	p.queues[laneControl].push(kindHeartbeat, message)
+	p.queues[laneControl].push(kindHeartbeat, appendHeartbeatHeader(make([]byte, 0, heartbeatHeaderSize), &next), body)
+}
+
+func (m *Mesh) setHeartbeat(next Heartbeat) {
+	m.heartbeat, m.outsideHeartbeatBody = next, encodeHeartbeatBody(&next)
+	next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), m.getLoad()
+	m.localHeartbeatBody = encodeHeartbeatBody(&next)
 }
 
 func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
-	var received Heartbeat
-	if err := cbor.Unmarshal(message, &received); err != nil {
+	if received, err := p.decoder.decodeHeartbeat(message); err != nil {
 		m.config.Logger.Warn("dropped a malformed heartbeat", "peer", p.node, "error", err)
 	} else if p.receiveHeartbeat(media.Now(), m.config.Self.Process, process, received) {
 		wait.Notify(m.changed)

@@ -68,10 +68,12 @@ type Mesh struct {
 	appliedTopology *topology
 	sortedPeers     []*peer
 	// heartbeat holds the fields that the latest tick has sent to all peers.
-	heartbeat     Heartbeat
-	degradedNodes []NodeID
-	stalls        stallMeter
-	reportSender  reportSender
+	heartbeat Heartbeat
+	// These are its encodings for the nodes of this subcluster and for the others.
+	localHeartbeatBody, outsideHeartbeatBody []byte
+	degradedNodes                            []NodeID
+	stalls                                   stallMeter
+	reportSender                             reportSender
 
 	mutex             sync.Mutex // A leaf lock.
 	observers         [scopeCount][]func(PeerState)

@@ -18,6 +18,8 @@ type peer struct {
 	cancel        context.CancelFunc
 	queues        [laneCount]*sendQueue
 	readerMutexes [laneCount]sync.Mutex
+	// decoder is guarded by the reader mutex of laneControl.
+	decoder heartbeatDecoder
 	// session is nil while the link is closed. It changes under mutex, and opened signals each new one.
 	session atomic.Pointer[linkSession]
 	opened  chan struct{}
