@@ -13,6 +13,7 @@ import (
 const (
 	// channelLabel names the data channel on which a sender may give its position, and learns whether its video reaches the cluster.
 	channelLabel        = "position"
+	maxChannelCount     = 8
 	minPositionInterval = 500 * time.Millisecond
 	// statusInterval repeats an unchanged status, since the channel may be unreliable.
 	statusInterval = time.Second
@@ -25,7 +26,9 @@ type statusSender struct {
 }
 
 func (s *session) openChannel(channel *webrtc.DataChannel) {
-	if channel.Label() == channelLabel && s.channel.CompareAndSwap(nil, channel) {
+	if s.channelCount.Add(1) > maxChannelCount { // pion keeps each channel for the life of the connection.
+		s.cancel(fmt.Errorf("the sender has opened more than %d data channels", maxChannelCount))
+	} else if channel.Label() == channelLabel && s.channel.CompareAndSwap(nil, channel) {
 		channel.OnMessage(func(message webrtc.DataChannelMessage) { s.receivePosition(message.Data) })
 	}
 }

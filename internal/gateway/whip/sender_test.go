@@ -57,6 +57,7 @@ func newUplink(t *testing.T) *uplink {
 // sender is a WHIP client which, like a browser, sends a keyframe only on request.
 type sender struct {
 	location      string
+	connection    *webrtc.PeerConnection
 	positions     *webrtc.DataChannel
 	needsKeyframe atomic.Bool
 	// start is the capture time of the first picture.
@@ -89,7 +90,7 @@ func (f *fixture) startCodecSender(t *testing.T, link *uplink, mimeType string, 
 	require.NoError(t, err)
 	rtpSender, err := connection.AddTrack(track)
 	require.NoError(t, err)
-	s := &sender{}
+	s := &sender{connection: connection}
 	s.positions, err = connection.CreateDataChannel(channelLabel, nil)
 	require.NoError(t, err)
 	var goroutines sync.WaitGroup

@@ -73,6 +73,16 @@ func TestSenderOverTCPGivesVideoAndPositionsUntilItsSessionIsDeleted(t *testing.
 	waitUntil(t, "the session has ended", func() bool { return f.camera.endCount.Load() == 1 && f.GetStatistics().SessionCount == 0 })
 }
 
+func TestSenderThatOpensManyDataChannelsIsDisconnected(t *testing.T) {
+	f := newFixture(t)
+	s := f.startSender(t, newUplink(t))
+	for range maxChannelCount {
+		_, err := s.connection.CreateDataChannel("surplus", nil)
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the session has ended", func() bool { return f.camera.endCount.Load() == 1 })
+}
+
 func TestH265ArrivesAsH265(t *testing.T) {
 	f := newFixture(t)
 	stream, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc2=size=160x120:rate=25", "-frames:v", "25", "-c:v", "libx265",

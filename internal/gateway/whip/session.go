@@ -40,12 +40,14 @@ type session struct {
 	cancel context.CancelCauseFunc
 
 	channel         atomic.Pointer[webrtc.DataChannel]
+	channelCount    atomic.Int32
 	positionLimiter *rate.Limiter
 
 	mutex sync.Mutex
 	// readers has the goroutines of the tracks. None is added after ctx has ended.
-	readers       sync.WaitGroup
-	video         *webrtc.TrackRemote
+	readers sync.WaitGroup
+	// tracks has the first track of each kind. A sender may declare several in one section.
+	tracks        [media.TrackCount]*webrtc.TrackRemote
 	keyframes     keyframeRequester
 	roundTrips    windowedMinimum
 	responseCount uint64
@@ -124,12 +126,14 @@ func (s *session) startTrack(remote *webrtc.TrackRemote, receiver *webrtc.RTPRec
 	s.measurePath()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.ctx.Err() != nil {
-		return
-	}
 	t := &track{session: s, remote: remote, kind: media.TrackAudio, clock: senderClock{clockRate: audioClockRate}}
 	if remote.Kind() == webrtc.RTPCodecTypeVideo {
-		t.kind, t.clock.clockRate, s.video = media.TrackVideo, videoClockRate, remote
+		t.kind, t.clock.clockRate = media.TrackVideo, videoClockRate
+	}
+	if s.ctx.Err() != nil || s.tracks[t.kind] != nil {
+		return
+	}
+	if s.tracks[t.kind] = remote; t.kind == media.TrackVideo {
 		s.keyframes.keyframeDue = media.Now().Add(minRequestInterval) // The first picture is a keyframe, unless it is lost.
 	}
 	s.readers.Go(func() { t.readPackets(s.ctx) })
@@ -190,7 +194,7 @@ func (s *session) addPicture(isKeyframe, isDamaged bool) {
 
 func (s *session) requestDueKeyframe() {
 	s.mutex.Lock()
-	video := s.video
+	video := s.tracks[media.TrackVideo]
 	isDue := video != nil && s.keyframes.takeRequest(media.Now(), s.path.latestRoundTrip)
 	s.mutex.Unlock()
 	if isDue {
