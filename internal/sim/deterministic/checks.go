@@ -77,6 +77,7 @@ func (c *camera) findCapture(frame *media.Frame) *capture {
 func (v *viewer) checkItem(item *fanout.Item) {
 	c, s, sequence := v.camera, v.camera.sim, item.Frame.Sequence
 	series, captured := sequence.Series(), c.checkPayload(&item.Frame)
+	c.checkFencing(sequence, item.Epoch, "delivered")
 	last := v.subscription.After[series]
 	missing := media.SequenceRange{Start: last + 1, End: sequence}
 	switch {

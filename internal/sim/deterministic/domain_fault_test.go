@@ -47,10 +47,6 @@ var domainFaults = []domainFault{
 	}},
 }
 
-func (s *Simulation) listDomainNodes(n *node) []*node {
-	return s.filterNodes(func(other *node) bool { return other.getDomain() == n.getDomain() })
-}
-
 // Nobody waits for an unwatched camera, so its takeover is damped, and only its acknowledgements must resume.
 func TestRandomDomainFaultsWithoutQuorumKeepUnwatchedCamerasRecording(t *testing.T) {
 	runDomainSeeds(t, func(t *testing.T, s *Simulation) {

@@ -3,6 +3,8 @@ package deterministic
 import (
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -30,6 +32,7 @@ var memberFaults = []fault{
 
 	{"device stays with a suspected owner", 5, (*Simulation).pinDeviceToOwner},
 	{"clone serves without the replica", 4, (*Simulation).hideCloneFromReplica},
+	{"viewer joins a resuming node", 5, (*Simulation).joinResumingNode},
 	{"edit", 2, func(s *Simulation, _ *node) func() { s.drawCamera().submitOtherEdit(); return func() {} }},
 	{"restore", 2, (*Simulation).restoreBackup},
 }
@@ -249,6 +252,34 @@ func (s *Simulation) hideCloneFromReplica(*node) func() {
 		s.scheduleAfter(time.Second, s.killNodes(members[:1], true))
 		l.resetLanes()
 		reconnect()
+	}
+}
+
+// joinResumingNode pauses the domain of n, and gives its nodes new subscriptions as they resume. The domain's records stay
+// outdated for up to 3 s, so only the members can tell it the current epoch.
+func (s *Simulation) joinResumingNode(n *node) func() {
+	const joinInterval = 300 * time.Millisecond
+	paused := s.listDomainNodes(n)
+	resume := s.pauseNodes(paused)
+	if s.drawBool(0.5) { // Its connections may time out.
+		resume = combineEnds(s.isolateNodes(paused...), resume)
+	}
+	return func() {
+		v := s.drawCamera().viewer
+		s.scheduleAfter(s.drawDuration(0, 3*time.Second), stallWatches(paused))
+		_, inbound := s.listLinksFrom(paused)
+		for _, l := range inbound { // The lanes of a link reconnect one by one.
+			s.scheduleAfter(s.drawDuration(0, 2*time.Second), raiseCounters(&l.lanes[mesh.KindFanout.LaneIndex()].disconnections))
+		}
+		resume()
+		for delay := s.drawDuration(0, joinInterval); delay < 3*time.Second; delay += joinInterval {
+			s.scheduleAfter(delay, func() {
+				if joined := paused[s.random.IntN(len(paused))]; joined.isReady() && !v.isAway {
+					v.subscription.Epoch, v.subscription.After = 0, media.SeriesSequences{}
+					v.connectToNode(joined)
+				}
+			})
+		}
 	}
 }
 

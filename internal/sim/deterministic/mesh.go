@@ -29,7 +29,8 @@ type link struct {
 type lane struct {
 	queue       []queuedMessage
 	queuedBytes int64
-	stalls      int
+	// stalls hold messages back, and during disconnections the sender refuses them.
+	stalls, disconnections int
 }
 
 type queuedMessage struct {
@@ -68,7 +69,7 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 	if receiver == nil {
 		return destination.isPoweredOff
 	}
-	if p.QueueUsage(to, kind) >= 1 {
+	if p.QueueUsage(to, kind) >= 1 || p.node.getLink(destination).lanes[kind.LaneIndex()].disconnections > 0 {
 		return false
 	}
 	l, laneIndex := p.node.getLink(destination), kind.LaneIndex()

@@ -98,6 +98,11 @@ func (s *Simulation) listSiteNodes(n *node) []*node {
 	return s.filterNodes(func(other *node) bool { return other.info.FailureDomain == n.info.FailureDomain })
 }
 
+// listDomainNodes is listSiteNodes for any cluster: a node that declares no domain is alone in its own.
+func (s *Simulation) listDomainNodes(n *node) []*node {
+	return s.filterNodes(func(other *node) bool { return other.getDomain() == n.getDomain() })
+}
+
 func (s *Simulation) listSubclusterNodes(n *node) []*node {
 	return s.filterNodes(func(other *node) bool { return other.info.Subcluster == n.info.Subcluster })
 }
@@ -125,6 +130,10 @@ func (s *Simulation) killNodes(nodes []*node, isPowerLoss bool) (restart func())
 
 func (s *Simulation) pauseNodes(nodes []*node) (resume func()) {
 	return applyToNodes(nodes, (*node).pauseProcess)
+}
+
+func stallWatches(nodes []*node) (resume func()) {
+	return applyToNodes(nodes, func(n *node) func() { return raiseCounters(&n.watchStalls) })
 }
 
 func fillDisks(nodes []*node) (free func()) {

@@ -96,7 +96,7 @@ func TestViewersAndEdgesElsewhereNeedNoWatchForATakeover(t *testing.T) {
 	c.viewer.connectToNode(outside[0])
 	c.viewer.ignoresRedirects = true
 	s.runFor(time.Second)
-	resumeWatches := applyToNodes(s.nodes, func(n *node) func() { return raiseCounters(&n.watchStalls) })
+	resumeWatches := stallWatches(s.nodes)
 	for range 2 {
 		c.getMemberNodes()[0].killProcess(true)
 		s.runFor(3 * time.Second)
