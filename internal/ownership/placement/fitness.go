@@ -136,13 +136,18 @@ func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
 			return 0
 		}
 		return to.StableAt()
-	case urgency == UrgencyWatched && (to.hasRoom() || from.Health.Degraded && (to.Load.HasRoom() || from.Load.HasRoom())):
-		return 0
+	case urgency == UrgencyWatched && (to.hasRoom() || from.Health.Degraded && !isAsBusy(to, from)):
+		// Load that has just made one node slow would make the next one slow, and come back.
+		return to.probation.getRecoveryTime()
 	case urgency == UrgencyStreaming && to.hasRoom() && to.getArrivalPenalty() == 0:
 		return max(from.GetSheddingTime(), to.TrustedAt())
 	default:
 		return media.Never
 	}
+}
+
+func isAsBusy(node, other *Node) bool {
+	return node.Health.Overloaded && other.Health.Overloaded || !node.Load.HasRoom() && !other.Load.HasRoom()
 }
 
 func newHandOver(members Members, dueAt media.Instant) HandOver {

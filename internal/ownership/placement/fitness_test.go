@@ -84,3 +84,17 @@ func TestCamerasAvoidANodeThatPausesOnlyWhileAnotherStalls(t *testing.T) {
 		assert.Equal(t, expected, view.ChooseReplica(1, view.Node(1)).Info.ID)
 	}
 }
+
+func TestWatchedCameraLeavesForNoNodeThatIsAsShortOrWasJustSlow(t *testing.T) {
+	view, now := NewView(mesh.Member{Node: 2, Process: 1}), media.Instant(0)
+	planAfter := func(elapsed time.Duration, owner, replica mesh.Health) HandOver {
+		now = now.Add(elapsed)
+		observeNodes(view, now, make([]string, 3), []mesh.Health{owner, replica, {}})
+		return view.PlanHandOver(1, Members{view.Node(1), view.Node(2), view.Node(3)}, UrgencyWatched, true)
+	}
+	degraded, overloaded := mesh.Health{Degraded: true}, mesh.Health{Overloaded: true}
+	assert.Nil(t, planAfter(time.Minute, mesh.Health{Degraded: true, Overloaded: true}, overloaded).Owner)
+	assert.NotNil(t, planAfter(time.Second, degraded, overloaded).Owner)
+	planAfter(time.Second, mesh.Health{}, degraded)
+	assert.Equal(t, StableDuration, planAfter(5*time.Second, degraded, mesh.Health{}).DueAt.Sub(now))
+}

@@ -16,6 +16,8 @@ const (
 	lastingStalls = 2 * time.Minute
 	// A probation lasts StableDuration after the first trouble, and doubles with each relapse up to maxProbation.
 	maxProbation = 10 * time.Minute
+	// maxRecoveryTime limits the probation for watched cameras, which would otherwise stay on a node that is slow now.
+	maxRecoveryTime = 16 * time.Second
 	// troubleMemory is the time after a probation in which new trouble is a relapse.
 	troubleMemory = 5 * time.Minute
 )
@@ -26,6 +28,8 @@ type probation struct {
 	duration time.Duration
 	// troubledAt is when the last trouble was observed, and relapsedAt when duration last changed.
 	troubledAt, relapsedAt media.Instant
+	// slowAt is when the node was last degraded or stalling, or zero.
+	slowAt media.Instant
 	// degradedTime is valid at observedAt.
 	degradedTime time.Duration
 	observedAt   media.Instant
@@ -55,13 +59,21 @@ func getSlowdown(health mesh.Health) time.Duration {
 // observeHealth accounts for the time since the last call, in which the node had the health previous.
 func (p *probation) observeHealth(now media.Instant, previous, next mesh.Health) {
 	if elapsed := now.Sub(p.observedAt); isSlow(previous) {
-		p.degradedTime, p.troubledAt = min(p.degradedTime+elapsed/getSlowdown(previous), 2*lastingDegradation), now
+		p.degradedTime, p.troubledAt, p.slowAt = min(p.degradedTime+elapsed/getSlowdown(previous), 2*lastingDegradation), now, now
 	} else {
 		p.degradedTime = max(p.degradedTime-elapsed/2, 0)
 	}
 	if p.observedAt = now; isSlow(next) && !isSlow(previous) {
 		p.recordTrouble(now)
 	}
+}
+
+// getRecoveryTime returns the time from which a node that was slow takes the watched cameras of another slow node.
+func (p *probation) getRecoveryTime() media.Instant {
+	if p.slowAt == 0 {
+		return 0
+	}
+	return p.slowAt.Add(min(p.duration, maxRecoveryTime))
 }
 
 // TrustedAt returns the time from which the node may take cameras that need not move: the end of its probation.
