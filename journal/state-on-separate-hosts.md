@@ -215,8 +215,3 @@ for 55%. In the 5 s from the fault those were 15, 26, 0.4, 5 and 50%. The hosts 
 | `cluster` | 6 (28) | 39 (122) | 27 (157) |
 | `index` | 17 (207) | 15 (175) | 19 (210) |
 | `etcd` | 3 (58) | 23 (365) | 7 (97) |
-
-## Second question
-
-Does the takeover by promise keep its times when 60 hosts that stall lose a site with 16,000 cameras, and does the [index node's lag](lagging-index-node.md) end?
-Both showed only at full size. The same pair of clusters answers, with the same method.
