@@ -31,6 +31,7 @@ func (s *Shard) handleReviews(in *input) {
 		if e == nil {
 			continue
 		}
+		s.replicator.SetHasReaders(id, s.config.Demand(id) != 0)
 		if s.wakeAfterTakeover(e); e.camera != nil {
 			e.camera.activate()
 			e.camera.applyPolicy()

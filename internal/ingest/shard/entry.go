@@ -75,4 +75,5 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 	}
 	s.wakeAfterTakeover(e)
 	s.replicator.ApplyRecord(s.now, update.Record, update.IsWaiting)
+	s.replicator.SetHasReaders(update.Camera, s.config.Demand(update.Camera) != 0)
 }

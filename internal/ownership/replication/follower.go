@@ -13,6 +13,7 @@ type followerState struct {
 	// reported holds the frames that this follower has synced in this settleInterval and the last.
 	reported    [2]media.SequenceSet
 	readySentAt media.Instant
+	hasReaders  bool
 }
 
 // sendReady reports this follower's position, which is final for the earlier epochs, to the owner.
@@ -71,7 +72,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 		r.acceptedFrames = accepted
 		s.lastFrameAt = now
 		setStatusField(r, s, &s.IsActive, true)
-		r.sendMessage(s, s.record.Owner, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
+		r.sendAcceptance(s)
 	}
 }
 
@@ -88,9 +89,28 @@ func (r *Replicator) answerProbe(now media.Instant, s *stream, probe *message) {
 	for _, synced := range slices.Concat(s.reported[:]...) {
 		r.sendMessage(s, s.record.Owner, &message{kind: typeDurable, sequences: synced})
 	}
-	if probe.liveCount != 0 && probe.liveCount <= s.acceptedCount {
-		r.sendMessage(s, s.record.Owner, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
-	} else {
+	hasAll := probe.liveCount != 0 && probe.liveCount <= s.acceptedCount
+	if !hasAll {
 		r.sendMessage(s, s.record.Owner, &message{kind: typeResume, attempt: probe.attempt, liveCount: s.acceptedCount})
+	}
+	if hasAll || s.hasReaders {
+		r.sendAcceptance(s)
+	}
+}
+
+func (r *Replicator) sendAcceptance(s *stream) {
+	m := message{kind: typeLiveAccepted, liveCount: s.acceptedCount}
+	if s.hasReaders {
+		m.flags = flagHasReaders
+	}
+	r.sendMessage(s, s.record.Owner, &m)
+}
+
+// SetHasReaders records whether this process's fan-out has readers of camera. A follower with readers gets every watched frame.
+func (r *Replicator) SetHasReaders(camera media.CameraID, hasReaders bool) {
+	if s := r.streams.Get(camera); s != nil && s.hasReaders != hasReaders {
+		if s.hasReaders = hasReaders; !s.isOwner && s.IsSynchronized {
+			r.sendAcceptance(s)
+		}
 	}
 }

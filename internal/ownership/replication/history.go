@@ -124,6 +124,7 @@ func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
 // publishHistory passes the retained frames to the fan-out of a process that is about to own epoch.
 func (r *Replicator) publishHistory(s *stream, epoch media.Epoch) {
 	for _, series := range media.SeriesByPriority {
+		s.lastPublished[series] = s.histories[series].getLastSequence()
 		for _, frame := range s.histories[series].frames {
 			frame.RetainedBytes = uint32(frame.bytes)
 			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, epoch, frame.Delivery})

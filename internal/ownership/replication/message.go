@@ -17,7 +17,7 @@ import (
 //	backfill: | frame |
 //	probe:    | live count (8) | attempt (4) | demand (1) | position |
 //	resume:   | live count (8) | attempt (4) |
-//	live accepted: | live count (8) |
+//	live accepted: | live count (8) | live flags (1) |
 //	ready, fetch:  | position |
 //	reports:  | start (8) | end (8) |
 const (
@@ -47,11 +47,11 @@ const (
 
 // bodySizes excludes frames and entries.
 var bodySizes = [messageTypeCount]int{
-	typeLive: 9, typeProbe: 13 + positionSize, typeFetch: positionSize, typeReady: positionSize, typeResume: 12, typeLiveAccepted: 8,
+	typeLive: 9, typeProbe: 13 + positionSize, typeFetch: positionSize, typeReady: positionSize, typeResume: 12, typeLiveAccepted: 9,
 	typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
 }
 
-// liveFlags apply to all frames of a live message.
+// liveFlags apply to all frames of a live message, or to the sender of an acceptance.
 type liveFlags uint8
 
 const (
@@ -59,6 +59,8 @@ const (
 	flagStore liveFlags = 1 << iota
 	// flagFollowsReleased says that every earlier frame has been accepted by a follower, so that this one may skip them.
 	flagFollowsReleased
+	// flagHasReaders says that the follower passes the camera on to viewers.
+	flagHasReaders
 )
 
 type message struct {
@@ -104,10 +106,8 @@ func (m *message) appendHeader(buffer []byte) []byte {
 		return m.frame.AppendHeader(buffer)
 	case typeHistory:
 		return buffer
-	case typeLive:
+	case typeLive, typeLiveAccepted:
 		return append(binary.BigEndian.AppendUint64(buffer, m.liveCount), byte(m.flags))
-	case typeLiveAccepted:
-		return binary.BigEndian.AppendUint64(buffer, m.liveCount)
 	case typeProbe, typeResume:
 		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
 		if buffer = binary.BigEndian.AppendUint32(buffer, m.attempt); m.kind == typeProbe {
@@ -145,7 +145,7 @@ func parseMessage(data []byte) (m message, err error) {
 	case typeBackfill:
 		m.frame, _, err = media.ParseFrame(body)
 	case typeLiveAccepted:
-		m.liveCount = binary.BigEndian.Uint64(body)
+		m.liveCount, m.flags = binary.BigEndian.Uint64(body), liveFlags(body[8])
 	case typeProbe, typeResume:
 		m.liveCount = binary.BigEndian.Uint64(body)
 		if m.attempt = binary.BigEndian.Uint32(body[8:]); m.kind == typeProbe {

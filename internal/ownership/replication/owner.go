@@ -109,6 +109,7 @@ func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *foll
 	case typeHistory:
 		r.publishFetched(now, s, f, m)
 	case typeLiveAccepted:
+		f.hasReaders = m.flags&flagHasReaders != 0
 		r.handleAcceptance(now, s, f, m.liveCount)
 	case typeBackfillAccepted:
 		r.storeBackfill(now, s, f, m.sequences.Start)

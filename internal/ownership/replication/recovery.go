@@ -28,8 +28,9 @@ type recoveryState struct {
 	awaitedMembers []mesh.Member
 	// recoveryDeadline is media.Never while an earlier configuration may be running.
 	recoveryDeadline media.Instant
-	// fetchDeadline is in the future while frames up to lastAccepted are being fetched.
+	// fetchDeadline is in the future while frames up to fetchTarget are being fetched.
 	fetchDeadline media.Instant
+	fetchTarget   media.SeriesSequences
 }
 
 // earlyMessage is a message for which message.startsEpoch is true. It refers to no payload.
@@ -102,8 +103,8 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 		s.lastLive = s.lastAccepted
 	case isAhead(&s.lastAccepted, &s.lastLive):
 		r.discardSubmitted(s)
-		s.lastLive = s.lastAccepted
 		r.fetchHistory(now, s)
+		s.lastLive = s.lastAccepted
 	}
 	s.isServing, s.awaitedMembers = true, nil
 	if r.emitEvent(s, EventEpochStarted, media.SequenceRange{}); s.firstOwnedEpoch < s.record.Epoch {
@@ -121,6 +122,11 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 func (r *Replicator) fetchHistory(now media.Instant, s *stream) {
 	if s.isWatched() {
 		s.fetchDeadline = now.Add(fetchTimeout)
+		for series, sequence := range s.lastAccepted {
+			if sequence > s.lastLive[series] {
+				s.fetchTarget[series] = sequence
+			}
+		}
 		for index := range s.followers {
 			r.sendMessage(s, s.followers[index].member, &message{kind: typeFetch, position: position{lastAccepted: s.lastPublished}})
 		}
@@ -158,7 +164,7 @@ func (r *Replicator) publishFetched(now media.Instant, s *stream, f *follower, m
 			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, s.record.Epoch, delivery})
 		}
 	}
-	if !isAhead(&s.lastAccepted, &s.lastPublished) {
+	if !isAhead(&s.fetchTarget, &s.lastPublished) {
 		s.fetchDeadline = 0
 		r.sendPending(now, s)
 	}

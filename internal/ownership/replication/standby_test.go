@@ -12,9 +12,13 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// newThreeMemberCluster makes the third process the standby.
+// newThreeMemberCluster makes the third process the standby. Both followers have readers of watchedCamera.
 func newThreeMemberCluster(t testing.TB) *testCluster {
-	return startTestCluster(t, func(c *testCluster) { c.applyConfiguration(c.newConfiguration(1), c.listProcesses()...) })
+	return startTestCluster(t, func(c *testCluster) {
+		c.applyConfiguration(c.newConfiguration(1), c.listProcesses()...)
+		c.second.SetHasReaders(watchedCamera, true)
+		c.third.SetHasReaders(watchedCamera, true)
+	})
 }
 
 func (c *testCluster) newConfiguration(firstEpoch media.Epoch) record.Configuration {
@@ -178,4 +182,43 @@ func TestBackfillOnItsWayToASlowReplicaIsNeitherRepeatedNorDropped(t *testing.T)
 	c.syncAndRun(3*sweepInterval, nil)
 	assert.Equal(t, media.SequenceSet{newRange(0, 2), newRange(10, 11)}, c.first.durable)
 	assert.Empty(t, c.first.dropped)
+}
+
+func (c *testCluster) removeStandbyReaders() {
+	c.third.SetHasReaders(watchedCamera, false)
+	c.third.applyEffects()
+	c.deliverMessages()
+}
+
+func TestStandbyWithoutReadersGetsFramesOnlyWhileTheReplicaIsLate(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.removeStandbyReaders()
+	sendFrames := func(start, end uint32) {
+		for counter := start; counter < end; counter++ {
+			c.now = c.now.Add(33 * time.Millisecond)
+			c.submitLive(t, counter, counter+1)
+			c.deliverMessages()
+		}
+	}
+	sendFrames(0, 2)
+	c.second.isStopped = true
+	sendFrames(2, 4)
+	assert.Equal(t, []uint32{0, 1, 2, 3}, c.first.published)
+	c.second.isStopped = false
+	sendFrames(4, 7)
+	assert.Equal(t, []uint32{2, 3, 4}, c.third.accepted)
+}
+
+func TestStandbyWithoutFramesFetchesTheGOPAtAHandOver(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.removeStandbyReaders()
+	c.submitLive(t, 0, 2)
+	c.deliverMessages()
+	c.first.SetDemand(c.now, watchedCamera, 0)
+	c.first.SetDemand(c.now, watchedCamera, media.DemandWatched)
+	c.submitLive(t, 2, 3)
+	c.deliverMessages()
+	c.applyConfiguration(c.newConfiguration(1).AtEpoch(3), c.listProcesses()...)
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1, 2}, c.third.published)
 }

@@ -69,7 +69,7 @@ func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand 
 	r.startSweeping(s)
 	for index := range s.followers {
 		f := &s.followers[index]
-		if s.isRecipient(f) {
+		if r.isRecipient(now, s, f) {
 			// The next frames could overtake those in flight on the other lane.
 			r.resendPending(now, s, f)
 		} else {
@@ -148,7 +148,7 @@ func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
 	}
 	switch isOwner := next.Owner == r.config.Self; {
 	case isOwner && !s.isOwner:
-		s.lastLive, s.lastPublished = s.lastAccepted, s.lastAccepted
+		s.lastLive = s.lastAccepted
 		r.publishHistory(s, next.Epoch)
 	case !isOwner && s.isOwner:
 		r.endOwnership(s)

@@ -1,9 +1,14 @@
 package replication
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
+
+// acceptanceAllowance is added to one and a half times a follower's usual delay, to give the time after which its acceptance is late.
+const acceptanceAllowance = 20 * time.Millisecond
 
 // follower is the owner's state for the replica or the standby in one epoch.
 type follower struct {
@@ -12,11 +17,13 @@ type follower struct {
 	sentCount, acceptedCount uint64
 	// progressAt starts the wait for an acceptance, or for the answer to a probe.
 	progressAt media.Instant
+	// acceptanceDelay is a moving average of the time from the submission of a watched frame to its release by this follower.
+	acceptanceDelay time.Duration
 	// slowUntil follows the last overdue answer by slowDuration.
 	slowUntil media.Instant
 	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
-	attempt        uint32
-	isSynchronized bool
+	attempt                    uint32
+	isSynchronized, hasReaders bool
 	// isProbed is set from a probe until the next answer.
 	isProbed bool
 }
@@ -25,8 +32,16 @@ func (f *follower) isAnswerDue() bool {
 	return !f.isSynchronized || f.isProbed || f.sentCount > f.acceptedCount
 }
 
-// isRecipient reports whether f gets new live frames. Either follower's acceptance releases a watched frame.
-func (s *stream) isRecipient(f *follower) bool { return f == s.storingFollower || s.isWatched() }
+func (f *follower) isLate(now media.Instant) bool {
+	return f.isAnswerDue() && now.Sub(f.progressAt) > f.acceptanceDelay*3/2+acceptanceAllowance
+}
+
+// isRecipient reports whether f gets new live frames. Either follower's acceptance releases a watched frame. The one that does not
+// store gets it if its viewers need it anyway, or if the other is late or congested.
+func (r *Replicator) isRecipient(now media.Instant, s *stream, f *follower) bool {
+	storing := s.storingFollower
+	return f == storing || s.isWatched() && (f.hasReaders || storing.isLate(now) || r.isCongested(storing, mesh.KindUrgentReplication))
+}
 
 // countSentPending returns the number of frames at the start of s.pending that f has been sent.
 func (s *stream) countSentPending(f *follower) int {
@@ -40,7 +55,7 @@ func (r *Replicator) sendPending(now media.Instant, s *stream) {
 	}
 	for index := range s.followers {
 		f := &s.followers[index]
-		if f.isSynchronized && s.isRecipient(f) && s.countSentPending(f) < len(s.pending) && !r.isCongested(f, s.selectLiveKind()) {
+		if f.isSynchronized && s.countSentPending(f) < len(s.pending) && r.isRecipient(now, s, f) && !r.isCongested(f, s.selectLiveKind()) {
 			r.sendUnsent(now, s, f)
 		}
 	}
@@ -95,6 +110,10 @@ func (r *Replicator) handleAcceptance(now media.Instant, s *stream, f *follower,
 	acceptedCount = min(acceptedCount, s.acceptedCount+uint64(len(s.pending)))
 	if f.isProbed = false; acceptedCount > f.acceptedCount {
 		f.acceptedCount, f.progressAt = acceptedCount, now
+		if acceptedCount > s.acceptedCount && s.isWatched() {
+			delay := min(now.Sub(s.pending[acceptedCount-s.acceptedCount-1].receivedAt), probeTimeout)
+			f.acceptanceDelay += (delay - f.acceptanceDelay) / 8
+		}
 		r.releaseAccepted(now, s, acceptedCount)
 	}
 }
@@ -114,7 +133,7 @@ func (r *Replicator) resumeTransfer(now media.Instant, s *stream, f *follower, a
 
 // resendPending makes every frame that f has not accepted due, unless it is released. A follower ignores second copies.
 func (r *Replicator) resendPending(now media.Instant, s *stream, f *follower) {
-	if f.sentCount = f.acceptedCount; s.isRecipient(f) {
+	if f.sentCount = f.acceptedCount; r.isRecipient(now, s, f) {
 		s.extentDeadline = now
 		r.sendPending(now, s)
 	}
