@@ -67,7 +67,7 @@ func (c *camera) applyPolicy() {
 	if isWatched {
 		c.session.wakeAgent()
 	}
-	receiver.SetBackfillPaused(!s.health.IsWritable() || !s.replicator.AcceptsBackfill(c.id))
+	receiver.SetBackfillPaused(!s.health.IsWritable() || !s.replicator.AcceptsBackfill(s.now, c.id))
 
 	// An agent expects prompt acks until the first one tells it that nobody watches.
 	if isDeferred := !isWatched && c.session.hasSentPacket; isDeferred != c.isDeferred {

@@ -54,7 +54,7 @@ func (c *camera) reviewUploader() {
 		sh.now.Sub(s.startedAt) > uploaderTimeout:
 		c.endUploader()
 	default:
-		s.receiver.SetBackfillPaused(!sh.health.IsWritable() || !sh.replicator.AcceptsBackfill(c.id))
+		s.receiver.SetBackfillPaused(!sh.health.IsWritable() || !sh.replicator.AcceptsBackfill(sh.now, c.id))
 	}
 }
 

@@ -19,10 +19,13 @@ type backfillState struct {
 }
 
 // AcceptsBackfill reports whether memory, the storing follower and the link to it have room for the camera's backfill.
-func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
+func (r *Replicator) AcceptsBackfill(now media.Instant, camera media.CameraID) bool {
 	s := r.getServedStream(camera)
 	if s == nil {
 		return false
+	}
+	if !s.isSwept { // An idle stream gets no frame while this is false.
+		r.updateStoringFollower(now, s)
 	}
 	f := s.storingFollower
 	health := r.config.FindHealth(f.member)

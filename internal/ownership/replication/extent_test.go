@@ -24,7 +24,7 @@ func TestUnwatchedFramesShareAMessage(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitUnwatched(t, 0, 3)
 	assert.Zero(t, c.extentCount)
-	assert.True(t, c.first.AcceptsBackfill(unwatchedCamera))
+	assert.True(t, c.first.AcceptsBackfill(c.now, unwatchedCamera))
 	c.runFor(extentDuration + sweepInterval)
 	assert.Equal(t, 1, c.extentCount)
 	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)

@@ -101,9 +101,9 @@ func TestBackfillPausesAfterAStoreDropsAFrame(t *testing.T) {
 	c.second.appendErr = store.ErrBusy
 	c.submitLive(t, 0, 1)
 	c.runFor(backfillPause / 2)
-	assert.False(t, c.first.AcceptsBackfill(watchedCamera))
+	assert.False(t, c.first.AcceptsBackfill(c.now, watchedCamera))
 	c.runFor(backfillPause)
-	assert.True(t, c.first.AcceptsBackfill(watchedCamera))
+	assert.True(t, c.first.AcceptsBackfill(c.now, watchedCamera))
 }
 
 func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
@@ -183,7 +183,7 @@ func TestFillingQueueHoldsBackUnwatchedCamerasFirst(t *testing.T) {
 	c.submitLive(t, 10, 11)
 	c.runFor(time.Second)
 	assert.Equal(t, []uint32{10}, c.first.published)
-	assert.False(t, c.first.AcceptsBackfill(watchedCamera))
+	assert.False(t, c.first.AcceptsBackfill(c.now, watchedCamera))
 
 	c.congestedKinds = nil
 	c.runFor(sweepInterval)

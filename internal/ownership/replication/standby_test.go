@@ -222,3 +222,13 @@ func TestStandbyWithoutFramesFetchesTheGOPAtAHandOver(t *testing.T) {
 	c.deliverMessages()
 	assert.Equal(t, []uint32{0, 1, 2}, c.third.published)
 }
+
+func TestIdleCameraUploadsToTheStandbyWhileItsReplicaIsLost(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.runFor(3 * settleInterval)
+	c.second.isStopped, c.second.isSuspected = true, true
+	require.True(t, c.first.AcceptsBackfill(c.now, unwatchedCamera))
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, 1, false)))
+	c.syncAndRun(3*sweepInterval, nil)
+	assert.EqualValues(t, 1, c.first.durable.Count())
+}
