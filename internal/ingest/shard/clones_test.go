@@ -75,3 +75,18 @@ func TestSecondRunOfAConnectedSpoolIsReportedAsACopy(t *testing.T) {
 	require.Len(t, c.shard.effects.reports, 1)
 	require.True(t, c.shard.effects.reports[0].HasCopiedSpool)
 }
+
+func TestRepeatedHelloThatWaitsForTheFormerRunGetsItsOwnToken(t *testing.T) {
+	c := newTestCluster(t)
+	c.connectAgent().streamFor(batchInterval)
+	c.runFor(restartTimeout / 2)
+	hello, token := enrolledHello, c.owner.computeToken(c.owner.entries.Get(testCamera))
+	hello.Run++
+	initiator, err := wire.NewInitiator(c.key, 2, token, hello, rand.Reader)
+	require.NoError(t, err)
+	c.sendDatagram(initiator.AppendHello(nil, 0))
+	c.runFor(3 * PollInterval)
+	reset, err := wire.ParseReset(c.exchangeDatagram(initiator.AppendHello(nil, 0)))
+	require.NoError(t, err)
+	require.Equal(t, token, reset.Token)
+}

@@ -74,8 +74,12 @@ func (s *Shard) handleHello(e *entry, d *datagram) {
 		c.addAttempt(a)
 	}
 	a.routes[d.header.Path] = d.route
-	if a.isAnswered {
+	switch {
+	case a.isAnswered:
 		s.sendReply(&d.route, a.handshake.AppendWelcome(s.datagram[:0], d.header.Path))
+	case a.handshake != nil && c.session != nil && !c.mayReplaceSession(a.handshake.Hello):
+		// The Hello waits for the silence of that session. With no answer, the agent would give up a port that works.
+		s.sendReset(d, wire.ResetStaleToken, s.computeToken(e))
 	}
 }
 
