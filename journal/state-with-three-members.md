@@ -28,7 +28,7 @@ The hosts of the two runs were not equally disturbed, so the columns compare onl
 - **Nine frames of two cameras were delivered under a former epoch,** in the second in which the stopped site resumed. No configuration was unsealed, so no former
   owner could have had them accepted. A node's fan-out labeled the frames that it passed on with the epoch of its own route, which a resumed node had not yet learned. That was the only
   code that lowered a label, but the logs do not prove that it was the path taken. Commit 24454f9a changes it.
-- **An idle camera's requested footage waited until the lost site returned,** in about a fifth of the replays. Six local nodes reproduce it.
+- **An idle camera's requested footage waited until the lost site returned,** if its replica was there. With no frame in flight, nothing moved its second copy to the standby. Six local nodes reproduced it.
 - **The median node of 60 used 1.43 times the CPU time of the median of 12,** against an aim of 1.25, and 1.24 before. The table has what grew with the cluster.
 
 | mean millicores before the fault | 12 nodes | 60 nodes | cause |
