@@ -206,8 +206,10 @@ func FuzzHandleMessage(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		c := newTestCluster(t, 3)
-		c.getNode(1).HandleMessage(c.now, newMember(2), data)
-		c.getNode(1).Tick(c.now.Add(time.Minute))
+		c, first := newTestCoordinator(3, 3, ""), &record.Record{Camera: testCamera, Revision: 1}
+		first.Configuration = record.Configuration{Epoch: 1, Owner: newMember(1), Replica: newMember(2), Standby: newMember(3)}
+		c.applyRecord(first)
+		c.HandleMessage(0, newMember(2), data)
+		c.Tick(newInstant(60))
 	})
 }
