@@ -44,6 +44,8 @@ It found two errors that the tests with processes had not:
 - An owner that had not heard of a move kept the former holder's frames for its next configuration, and showed them live. That could have admitted a revoked gateway's frames. A stream now continues only if the record admits the same senders.
 - The merge after a restore took the enrolled spool from the surviving record, so the present holder waited for an approval. That was 1% of the seeds.
 
+6,000 seeds then passed, with 29,820 moves. Their memory limit, where they have one, is four times the usual: under that one, live video left backfill so little room that 5 of 7,000 seeds took minutes to upload.
+
 ## Who pulls a camera
 
 Heartbeats in etcd would be mirrored to every node each second. A camera's own connection state cannot tell a dead gateway from a failing node. So each heartbeat goes to all three index nodes,

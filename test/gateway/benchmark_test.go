@@ -172,14 +172,15 @@ func (f *fixture) startLoad(protocol string, video []byte, gateways []*localclus
 // pushPictures repeats pictures, the first of which starts with its SPS and PPS, until the connection fails.
 func pushPictures(ctx context.Context, location *url.URL, pictures [][][]byte) error {
 	var writePicture func(time.Duration, [][]byte) error
-	if location.Scheme == "https" {
+	switch location.Scheme {
+	case "https":
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var err error
 		if writePicture, err = dialWHIP(ctx, location); err != nil {
 			return err
 		}
-	} else if location.Scheme == "srt" {
+	case "srt":
 		config := srt.DefaultConfig()
 		config.StreamId, config.Passphrase = location.Query().Get("streamid"), location.Query().Get("passphrase")
 		connection, err := srt.DialWithContext(ctx, "srt", location.Host, config)
@@ -196,7 +197,7 @@ func pushPictures(ctx context.Context, location *url.URL, pictures [][][]byte) e
 			ticks := timestamp.Microseconds() * 9 / 100
 			return cmp.Or(writer.WriteH264(track, ticks, ticks, units), buffer.Flush())
 		}
-	} else {
+	default:
 		connection := &gortmplib.Client{URL: location, Publish: true, TLSConfig: &tls.Config{InsecureSkipVerify: true}}
 		if err := connection.Initialize(ctx); err != nil {
 			return err

@@ -35,7 +35,9 @@ var gatewayFaults = []fault{
 
 // RunGatewaySeed is RunMemberSeed for cameras that move between three gateways.
 func RunGatewaySeed(seed uint64, trace io.Writer) (Summary, error) {
-	s := newSimulation(drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), trace))
+	config := drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), trace)
+	config.MemoryLimitBytes *= 4 // Backlogs must upload beside live video, which alone fills the share of backfill under the usual limit.
+	s := newSimulation(config)
 	s.writeTrace("%+v", s.config)
 	for _, c := range s.cameras {
 		c.addGateways()
@@ -45,11 +47,7 @@ func RunGatewaySeed(seed uint64, trace io.Writer) (Summary, error) {
 		kinds = append(kinds, siteFaults...)
 	}
 	s.runFor(max(s.scheduleFaultsFrom(kinds), s.scheduleFaultsFrom(gatewayFaults), faultPeriod+2*time.Second))
-	uploadTimeout := recoveryTimeout
-	if s.config.MemoryLimitBytes > 0 { // The share of backfill then holds about two frames, and the uploaders take turns.
-		uploadTimeout *= 10
-	}
-	s.runUntil(uploadTimeout, s.findGatewayBacklog)
+	s.runUntil(recoveryTimeout, s.findGatewayBacklog)
 	return s.finishRun()
 }
 
