@@ -127,7 +127,8 @@ func (m *Mesh) recordReachability(p *peer, next PeerState) {
 }
 
 func (m *Mesh) buildView() *view {
-	var peers, links, permanentLinks, nodes []PeerState
+	var peers, permanentLinks []PeerState
+	links, nodes := make([]PeerState, 0, len(m.sortedPeers)), make([]PeerState, 0, len(m.sortedPeers))
 	for _, p := range m.sortedPeers {
 		if p.role.isLocal {
 			state := p.published
