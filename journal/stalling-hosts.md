@@ -104,3 +104,8 @@ the pause. That change was not measured.
 - **A short wait after a late timer keeps the pause out of the sample.** Often the first poll came later than those 30 ms, behind the mesh's backlog. A log of each start of limits showed shard
   waits of 217 to 596 ms, which were the pauses' own lengths. A peer also reuses a report for up to 1 s, so one sample counted as two intervals.
 - **Extend `Degraded` to a majority.** It would have needed no new wiring, but two thirds of the nodes would have failed `/readyz` and refused viewers.
+
+## Ports that are all too narrow
+
+In `narrow-ports` a degraded node gave all its watched cameras to a node with CPU to spare, which was degraded a second later, and so on round the three nodes: about 300 promises.
+A watched camera now stays if both nodes are in a shortage, and waits for up to 16 s of the probation of a node that was slow itself.

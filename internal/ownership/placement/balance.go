@@ -11,8 +11,9 @@ import (
 const (
 	// CameraKbps is the traffic that a camera counts for beyond its bitrate, so that idle and offline cameras are spread too.
 	CameraKbps = 100
-	// viewerFeedCount is the number of feeds of a typical viewer.
+	// viewerFeedCount is the number of feeds of a typical viewer, and wallFeedCount that of the largest that any plan can move.
 	viewerFeedCount = 8
+	wallFeedCount   = 64
 	// An owner's cameras are spread when no node is the replica of 1/replicaSpreadDivisor more of them than another.
 	replicaSpreadDivisor = 8
 )
@@ -43,7 +44,7 @@ func (v *View) PlanCameraFlows(now media.Instant) (flows []Flow, isBalancing boo
 	}
 	partners := v.listPartners(now)
 	return roundFlows(now, divideSurplus(own, nodes, meanKbps, func(node *Node) bool { return slices.Contains(partners, node) }),
-		v.getCameraTraffic(own), cameraKbps), true
+		v.getCameraTraffic(own), cameraKbps, func(flow Flow) float64 { return min(cameraKbps, flow.MaxItem) }), true
 }
 
 // PlanViewerFlows returns the numbers of feeds that this node should send to others. A node that stalls sends all at once.
@@ -59,7 +60,8 @@ func (v *View) PlanViewerFlows(now media.Instant) []Flow {
 	} else if !isBalancing || now < v.GetCalmTime() {
 		return nil
 	}
-	return roundFlows(now, divideSurplus(own, nodes, meanFeedCount, func(*Node) bool { return true }), feedCount, viewerFeedCount)
+	return roundFlows(now, divideSurplus(own, nodes, meanFeedCount, func(*Node) bool { return true }), feedCount, viewerFeedCount,
+		func(flow Flow) float64 { return min(wallFeedCount, flow.MaxItem) / 2 })
 }
 
 // planViewerEvacuation divides feedCount among the steady nodes that have room. The node with the fewest feeds comes first.

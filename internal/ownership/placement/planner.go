@@ -119,16 +119,16 @@ func divideSurplus(own *Node, nodes []nodeLoad, meanTraffic float64, canTake fun
 	return flows
 }
 
-// roundFlows limits the flows of a node with the given traffic, and rounds them to multiples of the traffic of a typical item. It
-// rounds at random, because nodes with equal loads would otherwise all move their last item at once.
-func roundFlows(now media.Instant, flows []Flow, traffic, item float64) []Flow {
+// roundFlows limits the flows of a node with the given traffic, of which a typical item has item, and rounds them to multiples of
+// their steps. It rounds at random, because nodes with equal loads would otherwise all move their last item at once.
+func roundFlows(now media.Instant, flows []Flow, traffic, item float64, getStep func(Flow) float64) []Flow {
 	var total float64
 	for _, flow := range flows {
 		total += flow.Amount
 	}
 	scale := min(max(maxShare*traffic, minItemCount*item)/total, 1)
 	for index, flow := range flows {
-		step := min(item, flow.MaxItem)
+		step := getStep(flow)
 		flows[index].Amount = step * math.Floor(scale*flow.Amount/step+rand.New(rand.NewPCG(uint64(now), uint64(flow.To.Info.ID))).Float64())
 	}
 	return slices.DeleteFunc(flows, func(flow Flow) bool { return flow.Amount == 0 })

@@ -198,3 +198,16 @@ func TestViewersLeaveAStallingNodeAtOnceButNotForBusyNodes(t *testing.T) {
 		assert.Equal(t, expectedCount, m.nodes[0].feedCount)
 	}
 }
+
+func TestPlanAsksForEnoughFeedsToMoveAVideoWall(t *testing.T) {
+	m := newLoadModel(3, 0, 40)
+	view := m.nodes[0].view
+	view.ApplyLoads(map[mesh.NodeID]mesh.Load{1: {FeedCount: 60}, 2: {FeedCount: 60}, 3: {FeedCount: 3}})
+	var largestAmount float64
+	for second := range 2 * imbalanceDuration / PlanInterval {
+		for _, flow := range view.PlanViewerFlows(m.now.Add(second * PlanInterval)) {
+			largestAmount = max(largestAmount, flow.Amount)
+		}
+	}
+	assert.GreaterOrEqual(t, 2*largestAmount, 30.0, "a viewer moves if half of its feeds are asked for")
+}
