@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -16,6 +17,8 @@ import (
 )
 
 const maxPullURLLength = 2048
+
+var fingerprintPattern = regexp.MustCompile(`^fingerprint=([[:xdigit:]]{2}:?){32}$`)
 
 func (s *Server) addGatewayCamera(c *call, request client.NewGatewayCamera) (client.CameraKey, error) {
 	source, secret := fleet.Source{Kind: fleet.SourcePush}, wire.NewPushSecret()
@@ -118,6 +121,8 @@ func checkPullURL(text string) error {
 		return apierror.Errorf(apierror.Invalid, "url is malformed; percent-encode special characters in the password")
 	case location.Scheme != "rtsp" && location.Scheme != "rtsps" || location.Hostname() == "":
 		return apierror.Errorf(apierror.Invalid, "url is not like rtsp://user:password@10.1.2.3/stream; a gateway pulls only rtsp and rtsps")
+	case location.Fragment != "" && (location.Scheme != "rtsps" || !fingerprintPattern.MatchString(location.Fragment)):
+		return apierror.Errorf(apierror.Invalid, `only an rtsps url may have a fragment, which must be "fingerprint=" and 64 hexadecimal digits`)
 	}
 	if port, err := strconv.ParseUint(location.Port(), 10, 16); location.Port() != "" && (err != nil || port == 0) {
 		return apierror.Errorf(apierror.Invalid, "the port of url is not between 1 and 65535")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ func TestAdministratorAddsCamerasWithCommands(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"pulls only rtsp":      {"camera", "add", "File", "--pull", "file:///etc/hostname"},
 		"percent-encode":       {"camera", "add", "Slash", "--pull", "rtsp://user:pass/word@10.0.0.1/"},
+		"between 1 and 65535":  {"camera", "add", "Port", "--pull", "rtsp://127.0.0.1:99999/"},
+		"64 hexadecimal":       {"camera", "add", "Pinned", "--pull", "rtsps://127.0.0.1/#fingerprint=zz"},
 		"outside -90 to 90":    {"camera", "set-source", "Street", "--position", "91,0"},
 		"pushes has no url":    {"camera", "set-source", "Drone", "--pull", street.URL},
 		"need --push":          {"camera", "add", "Agent", "--position", "1,2"},
@@ -65,6 +68,17 @@ func TestAdministratorAddsCamerasWithCommands(t *testing.T) {
 		assert.Error(t, err)
 		assert.Contains(t, output, expected)
 	}
+
+	waitUntil(t, "the gateway reports a backlog", func() bool {
+		gateway.Signal(syscall.SIGCONT)
+		time.Sleep(pollInterval)
+		gateway.Signal(syscall.SIGSTOP)
+		time.Sleep(time.Second) // A report that is in flight arrives.
+		gateways, err := f.admin.ListGateways(t.Context())
+		return err == nil && gateways[0].BacklogBytes > 0
+	})
+	runCommand("", "camera", "set-source", "Street", "--pull", "rtsps://127.0.0.1:1/#fingerprint="+strings.Repeat("Ab", 32))
+	assert.Contains(t, runCommand("", "gateway", "revoke", "only"), "It last reported a backlog")
 }
 
 // startRedirector answers each RTSP connection's DESCRIBE with a redirect to target.
