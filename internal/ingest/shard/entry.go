@@ -8,21 +8,24 @@ import (
 
 // entry is the state of a camera that this node serves, or whose datagrams it has had in the current epoch.
 type entry struct {
-	// Configuration repeats that of record, which saves a cache miss per datagram.
-	record.Configuration
+	// A datagram of a camera whose owner works needs only the first cache line, which ends with the replica.
+	// nextMemberCheckAt paces checkMembers.
+	nextMemberCheckAt media.Instant
+	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
+	camera *camera
 	// isDeferred is set while the camera's owner handles its datagrams in batches.
 	isDeferred bool
 	// hasLoggedFormat says that a refusal of the agent's transport format has been logged.
 	hasLoggedFormat bool
-	record          *record.Record
-	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
-	camera *camera
-	// wakeRoute is nil unless the camera has been idle while this node was one of its other members.
-	wakeRoute *wakeRoute
-	// nextMemberCheckAt paces checkMembers, and nextAnnouncementAt paces informEdge.
-	nextMemberCheckAt, nextAnnouncementAt media.Instant
 	// agentEpoch is the highest epoch in the last authentic Hello.
 	agentEpoch media.Epoch
+	// Configuration repeats that of record, which saves a cache miss per datagram.
+	record.Configuration
+	record *record.Record
+	// wakeRoute is nil unless the camera has been idle while this node was one of its other members.
+	wakeRoute *wakeRoute
+	// nextAnnouncementAt paces informEdge.
+	nextAnnouncementAt media.Instant
 	// sessionCount counts the camera's sessions with this process. It must never fall, because tokens depend on it.
 	sessionCount uint64
 }

@@ -24,16 +24,20 @@ func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
 	if !e.hasOwner() {
 		return s.self.Node
 	}
-	// The replica of a failed owner is about to take over. Its handshake overlaps the takeover.
-	for _, member := range [...]mesh.Member{e.Owner, e.Replica, e.Standby} {
-		if s.findHealth(member) != nil {
-			return member.Node
-		}
-		if s.isBehindCutLink(member.Node) {
-			break
-		}
+	if s.findHealth(e.Owner) != nil {
+		return e.Owner.Node
 	}
-	return 0
+	// The replica of a failed owner is about to take over. Its handshake overlaps the takeover.
+	switch {
+	case s.isBehindCutLink(e.Owner.Node):
+		return 0
+	case s.findHealth(e.Replica) != nil:
+		return e.Replica.Node
+	case s.findHealth(e.Standby) != nil && !s.isBehindCutLink(e.Replica.Node):
+		return e.Standby.Node
+	default:
+		return 0
+	}
 }
 
 // canServeWithoutCommit reports whether an epoch that e, which may be nil, has reserved can serve its camera.
