@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -70,7 +71,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 		r.retainExtent(s, accepted, len(m.entries))
 		clear(accepted)
 		r.acceptedFrames = accepted
-		s.lastFrameAt = now
+		s.lastFrameAt, s.departedReporter = now, mesh.Member{}
 		setStatusField(r, s, &s.IsActive, true)
 		r.sendAcceptance(s)
 	}

@@ -106,8 +106,6 @@ func (r *Replicator) handleFollowerMessage(now media.Instant, s *stream, f *foll
 		return // The first probe has the follower repeat its reports.
 	}
 	switch m.kind {
-	case typeHistory:
-		r.publishFetched(now, s, f, m)
 	case typeLiveAccepted:
 		f.hasReaders = m.flags&flagHasReaders != 0
 		r.handleAcceptance(now, s, f, m.liveCount)

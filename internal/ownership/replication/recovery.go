@@ -68,6 +68,9 @@ func (s *stream) removeAwaitedMember(member mesh.Member) bool {
 // handleReady takes the position that another member, or one of the preceding configuration, had when it applied an epoch of this one.
 func (r *Replicator) handleReady(now media.Instant, s *stream, from mesh.Member, m *message) {
 	if s.coverage != coverageComplete {
+		if !s.record.HasMember(from) && isAhead(&m.position.lastAccepted, &s.lastAccepted) {
+			s.departedReporter = from
+		}
 		s.mergePosition(&m.position)
 		isSecondPart := s.coverage == coveragePartial || s.partialReporter != mesh.Member{} && s.partialReporter != from
 		switch {
@@ -118,17 +121,20 @@ func (r *Replicator) advanceRecovery(now media.Instant, s *stream) {
 	}
 }
 
-// fetchHistory asks the followers of a watched camera for the frames that only they have accepted. The camera may have freed them.
+// fetchHistory asks the other members of a watched camera for the frames that this one lacks. The camera may have freed them.
 func (r *Replicator) fetchHistory(now media.Instant, s *stream) {
-	if s.isWatched() {
-		s.fetchDeadline = now.Add(fetchTimeout)
-		for series, sequence := range s.lastAccepted {
-			if sequence > s.lastLive[series] {
-				s.fetchTarget[series] = sequence
-			}
+	if !s.isWatched() {
+		return
+	}
+	s.fetchDeadline = now.Add(fetchTimeout)
+	for series, sequence := range s.lastAccepted {
+		if sequence > s.lastLive[series] {
+			s.fetchTarget[series] = sequence
 		}
-		for index := range s.followers {
-			r.sendMessage(s, s.followers[index].member, &message{kind: typeFetch, position: position{lastAccepted: s.lastPublished}})
+	}
+	for _, member := range [...]mesh.Member{s.record.Replica, s.record.Standby, s.departedReporter} {
+		if member != (mesh.Member{}) {
+			r.sendMessage(s, member, &message{kind: typeFetch, position: position{lastAccepted: s.lastPublished}})
 		}
 	}
 }
@@ -153,9 +159,9 @@ func (r *Replicator) answerFetch(s *stream, lastPublished *media.SeriesSequences
 }
 
 // publishFetched publishes the frames of a history message that precede this epoch's first frame.
-func (r *Replicator) publishFetched(now media.Instant, s *stream, f *follower, m *message) {
+func (r *Replicator) publishFetched(now media.Instant, s *stream, from mesh.Member, m *message) {
 	for entries := m.entries; len(entries) > 0 && s.acceptedCount == 0; {
-		delivery, _, rest, isValid := r.receiveEntry(now, f.member, m.buffer, entries)
+		delivery, _, rest, isValid := r.receiveEntry(now, from, m.buffer, entries)
 		if !isValid {
 			break
 		}
@@ -178,6 +184,8 @@ func (r *Replicator) handleOtherEpoch(now media.Instant, s *stream, from mesh.Me
 		s.earlyMessages = append(s.earlyMessages[max(0, len(s.earlyMessages)-maxEarlyMessages+1):], earlyMessage{from, *m})
 	case s != nil && m.kind == typeReady && s.record.Reserves(m.epoch):
 		r.handleReady(now, s, from, m)
+	case s == nil && m.kind == typeFetch:
+		r.answerFetchAfterDeparture(from, m)
 	default:
 		r.statistics.StaleMessages++
 	}

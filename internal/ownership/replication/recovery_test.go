@@ -155,3 +155,19 @@ func TestDepartingMemberGivesTheOwnerItsSecondPosition(t *testing.T) {
 	assert.True(t, c.first.CanSubmit(watchedCamera, 1))
 	assert.Equal(t, firstIncarnation, c.first.grantIncarnation(t, 1, firstIncarnation))
 }
+
+func TestSuccessorFetchesFromTheReplicaThatHasJustLeft(t *testing.T) {
+	c := newThreeMemberCluster(t)
+	c.submitLive(t, 0, 1)
+	c.deliverMessages()
+	c.acceptOnlyOn(t, c.second, 1, 3)
+	next := record.Configuration{Epoch: nextFirstEpoch, Owner: c.first.config.Self, Replica: c.third.config.Self}
+	c.first.isStopped = true
+	c.applyConfiguration(next, c.third, c.second)
+	c.deliverMessages()
+	c.applyConfiguration(record.Configuration{Epoch: next.Epoch + 1, Owner: next.Replica, Replica: next.Owner}, c.third)
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1, 2}, c.third.published)
+	c.runFor(departureDuration + sweepInterval)
+	assert.Zero(t, c.second.Statistics().MemoryBytes)
+}

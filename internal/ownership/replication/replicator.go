@@ -16,6 +16,7 @@ type Replicator struct {
 	streams media.CameraMap[stream]
 	// sweptStreams holds the streams that may have a timeout. A stream enters with any input, and leaves once it is idle.
 	sweptStreams []*stream
+	departures   []departure
 	// slowMembers holds, for each member that was overdue for any camera, the end of its slowDuration.
 	slowMembers map[mesh.Member]media.Instant
 	memory      memoryBudget
@@ -69,6 +70,8 @@ func (r *Replicator) dispatchMessage(now media.Instant, s *stream, from mesh.Mem
 	switch f := s.findFollower(from); {
 	case m.kind == typeReady:
 		r.handleReady(now, s, from, m)
+	case m.kind == typeHistory && s.isServing && (f != nil || from == s.departedReporter):
+		r.publishFetched(now, s, from, m)
 	case f != nil:
 		r.handleFollowerMessage(now, s, f, m)
 	case !s.isOwner && from == s.record.Owner:
@@ -85,6 +88,7 @@ func (r *Replicator) Tick(now media.Instant) {
 	}
 	r.nextSweepAt = now.Add(sweepInterval)
 	maps.DeleteFunc(r.slowMembers, func(_ mesh.Member, slowUntil media.Instant) bool { return now >= slowUntil })
+	r.expireDepartures(now)
 	isSettleDue := now >= r.nextSettleAt
 	if isSettleDue {
 		r.nextSettleAt = now.Add(settleInterval)

@@ -17,6 +17,8 @@ type stream struct {
 	position
 	// partialReporter, unless it is zero, is another member whose position of coveragePartial has been merged in this configuration.
 	partialReporter mesh.Member
+	// departedReporter, unless it is zero, is a member of the preceding configuration whose position was ahead of this one.
+	departedReporter mesh.Member
 	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
@@ -85,11 +87,7 @@ func (r *Replicator) ApplyRecord(now media.Instant, current *record.Record, isWa
 	switch {
 	case !current.HasMember(r.config.Self):
 		if s.canContinueIn(current) && s.record.HasStandby() && current.IsAssigned() {
-			// The new configuration may have no second member of this one, or lose it before its first probe.
-			r.startEpoch(now, s, current)
-			for _, member := range current.ListMembers()[1:] {
-				r.sendMessage(s, member, &message{kind: typeReady, position: s.position})
-			}
+			r.leaveConfiguration(now, s, current)
 		}
 		r.RemoveCamera(current.Camera)
 		return
@@ -150,6 +148,9 @@ func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
 	case isOwner && !s.isOwner:
 		s.lastLive = s.lastAccepted
 		r.publishHistory(s, next.Epoch)
+		if s.departedReporter != (mesh.Member{}) { // This member has only been told of the newest frames.
+			s.lastLive = s.lastPublished
+		}
 	case !isOwner && s.isOwner:
 		r.endOwnership(s)
 	}
