@@ -16,7 +16,11 @@ groups:
         expr: max(fieldcam_cluster_has_quorum) == 0
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "The quorum is lost, so failover and changes do not work."}
+        annotations: {summary: "The quorum is lost, so changes and the replacement of lost members wait."}
+      - alert: FieldcamEpochsRunningOut
+        expr: max(fieldcam_ownership_high_epoch_cameras) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} cameras have used three quarters of their epochs, and must be registered again before the end."}
       - alert: FieldcamDiskUnwritable
         expr: fieldcam_store_unwritable_disks > 0
         for: 1m

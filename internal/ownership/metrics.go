@@ -85,6 +85,8 @@ func (s *Service) registerMetrics() {
 	addGauge("owned_cameras", "Cameras that this node owns.", func(v statistics) int64 { return int64(v.load.Owned) })
 	addGauge("replicated_cameras", "Cameras for which this node is the replica.",
 		func(v statistics) int64 { return int64(v.load.Replicated) })
+	addGauge("high_epoch_cameras", "Cameras that have used three quarters of their epochs.",
+		func(v statistics) int64 { return int64(v.control.HighEpochCameras) })
 	addGauge("unsealed_cameras", "Cameras with a configuration that was replaced while two members were unreachable.",
 		func(v statistics) int64 { return int64(v.control.UnsealedCameras) })
 }

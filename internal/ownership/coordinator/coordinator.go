@@ -32,6 +32,8 @@ type Statistics struct {
 	MemberCameras int
 	// UnsealedCameras counts the records that have unsealed epochs.
 	UnsealedCameras int
+	// HighEpochCameras counts the assigned records that have used three quarters of their epochs.
+	HighEpochCameras int
 	// TrackedCameras counts the cameras for which this process keeps more than the record.
 	TrackedCameras int
 	// Evaluations counts the times that this process checked whether a camera's record should change.
@@ -201,6 +203,9 @@ func (c *Coordinator) setRecord(camera *cameraState, next *record.Record) {
 func (c *Coordinator) countRecord(counted *record.Record, count int) {
 	if counted != nil && counted.HasMember(c.self) {
 		c.statistics.MemberCameras += count
+	}
+	if counted != nil && counted.IsAssigned() && counted.Epoch > media.MaxEpoch/4*3 {
+		c.statistics.HighEpochCameras += count
 	}
 	if counted != nil && len(counted.Unsealed) > 0 {
 		c.statistics.UnsealedCameras += count

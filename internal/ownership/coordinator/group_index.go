@@ -28,6 +28,8 @@ type memberGroup struct {
 	cameras map[media.CameraID]media.Instant
 	// nextScanAt is when a timeout may change the answer.
 	nextScanAt media.Instant
+	// scannedAt is when the cameras were last evaluated.
+	scannedAt media.Instant
 }
 
 func (g *memberGroup) listCameras() []media.CameraID { return slices.Sorted(maps.Keys(g.cameras)) }
@@ -97,7 +99,7 @@ func (c *Coordinator) scanGroups(hasViewChanged bool) {
 			group.nextScanAt = c.getScanTime(group)
 		}
 		if group.nextScanAt <= c.now {
-			group.nextScanAt = media.Never
+			group.nextScanAt, group.scannedAt = media.Never, c.now
 			for _, id := range group.listCameras() {
 				c.evaluateCamera(c.getOrCreateCamera(id))
 			}
@@ -119,7 +121,7 @@ func (c *Coordinator) getScanTime(group *memberGroup) media.Instant {
 			return c.now
 		}
 	case group.HasMember(c.self):
-		return c.getMemberScanTime(group.Configuration, own)
+		return c.getMemberScanTime(group, own)
 	case group.subcluster == c.view.Subcluster():
 		if recoveryAt := c.getRecoveryTime(group.Configuration, c.startedAt); recoveryAt != media.Never && c.view.ChooseOwner(0) != nil {
 			return recoveryAt
@@ -140,7 +142,8 @@ func (c *Coordinator) mayEndListedGroup(group *memberGroup) bool {
 	})
 }
 
-func (c *Coordinator) getMemberScanTime(current record.Configuration, own *placement.Node) media.Instant {
+func (c *Coordinator) getMemberScanTime(group *memberGroup, own *placement.Node) media.Instant {
+	current := group.Configuration
 	aliveCount := c.countAliveMembers(current)
 	switch {
 	case aliveCount == 1 && c.view.ChooseReplica(0, own) != nil, c.hasFitterMembers(current):
@@ -150,7 +153,12 @@ func (c *Coordinator) getMemberScanTime(current record.Configuration, own *place
 	case aliveCount == 3 && current.Replica == c.self && c.isLateWithItsDomain(current.Owner):
 		return c.now
 	case aliveCount == 2 && current.Owner == c.self:
-		return min(c.getReplacementTime(current), c.getDrainTime(current))
+		// After one scan the cameras have their own timers for shrinkDelay, which only a possible standby cuts short.
+		replacementAt := c.getReplacementTime(current)
+		if replacementAt <= group.scannedAt && c.view.ChooseMembers(0, c.listAliveNodes(current)...).Standby == nil {
+			replacementAt = media.Never
+		}
+		return min(replacementAt, c.getDrainTime(current))
 	default:
 		return c.getDrainTime(current)
 	}

@@ -40,6 +40,32 @@ func TestUnwatchedCameraKeepsALostMemberLongerIfNoNodeCanReplaceIt(t *testing.T)
 	}
 }
 
+func TestCameraThatKeepsALostMemberIsNotRescanned(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.demand = 0
+	c.setStopped(true, 3, 4)
+	c.runFor(5 * time.Second)
+	owner := c.getNode(1)
+	evaluationCount := owner.Statistics().Evaluations
+	c.observeNodes()
+	owner.Tick(c.now)
+	assert.Equal(t, evaluationCount, owner.Statistics().Evaluations)
+
+	c.setStopped(false, 4)
+	owner.Tick(c.now)
+	assert.Greater(t, owner.Statistics().Evaluations, evaluationCount)
+	assert.Less(t, c.runUntilCommitted(), time.Second)
+	assert.True(t, c.stored.HasNode(4))
+}
+
+func TestCameraPastThreeQuartersOfItsEpochsIsCounted(t *testing.T) {
+	c := newTestCluster(t, 3)
+	require.Zero(t, c.getNode(2).Statistics().HighEpochCameras)
+	c.getNode(1).HandleReport(c.now, Report{Record: c.stored, MinEpoch: media.MaxEpoch / 5 * 4})
+	c.runFor(time.Second)
+	assert.Equal(t, 1, c.getNode(2).Statistics().HighEpochCameras)
+}
+
 func TestNewOwnerWaitsForASecondSeal(t *testing.T) {
 	c := newTestCluster(t, 4)
 	c.setStopped(true, 3)
