@@ -63,8 +63,10 @@ func (c *camera) advanceAttempts() media.Instant {
 	for _, a := range c.attempts {
 		deadline = min(deadline, a.expiresAt)
 		if a.handshake != nil && !a.isAnswered {
-			c.decideAttempt(a)
-			deadline = c.shard.now
+			// A Hello at another member than the owner waits for a record or a late node, and Poll notices both.
+			if c.decideAttempt(a); !c.entry.hasOwner() || c.entry.Owner == c.shard.self {
+				deadline = c.shard.now
+			}
 		}
 	}
 	return deadline

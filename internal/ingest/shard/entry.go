@@ -74,7 +74,7 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 	e.isDeferred = e.isDeferred && e.Configuration == update.Record.Configuration
 	e.Configuration, e.record = update.Record.Configuration, update.Record
 	if e.camera != nil {
-		e.camera.activate()
+		e.camera.scheduleTimers()
 	}
 	s.wakeAfterTakeover(e)
 	s.replicator.ApplyRecord(s.now, update.Record, update.IsWaiting)

@@ -35,7 +35,7 @@ type testCluster struct {
 	nodes                []*testNode
 	owner, replica, edge *testNode
 	partitioned          *testNode
-	unreachable          *testNode
+	unreachable, late    *testNode
 	lacksQuorum          bool
 	// reachedByAll is what each node's heartbeats list as reachable.
 	reachedByAll []mesh.NodeID
@@ -104,7 +104,9 @@ func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Inst
 func (n *testNode) ListNodeStates() (peers []mesh.PeerState) {
 	for _, other := range n.cluster.nodes {
 		if other != n {
-			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: other != n.cluster.unreachable, Reaches: n.cluster.reachedByAll})
+			peers = append(peers, mesh.PeerState{
+				Member: other.member, Reachable: other != n.cluster.unreachable, IsLate: other == n.cluster.late, Reaches: n.cluster.reachedByAll,
+			})
 		}
 	}
 	return peers

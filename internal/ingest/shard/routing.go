@@ -85,7 +85,7 @@ func (s *Shard) observeNodes() {
 		}
 		s.observeAbsence(node)
 	}
-	s.missesMostNodes = 2*lateCount > linkCount+1
+	s.hasLateNode, s.missesMostNodes = lateCount > 0, 2*lateCount > linkCount+1
 }
 
 // isCutOffFromMembers reports whether this node is probably on the smaller side of a partition that divides it from the owner of e,

@@ -37,6 +37,7 @@ type Shard struct {
 	lacksQuorum   bool
 	// missesMostNodes is set while most of the linked nodes are late or unreachable.
 	missesMostNodes bool
+	hasLateNode     bool
 	absences        map[mesh.NodeID]*absence
 
 	// records holds the record of every camera of this shard, by getRecordIndex.
@@ -114,7 +115,7 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 	s.input.reset()
 	s.readQueuedHellos()
 	for _, c := range s.activeCameras {
-		if c.deadline <= now && (!c.isDeferred || len(c.attempts) > 0) {
+		if c.deadline <= now && (!c.isDeferred || len(c.attempts) > 0) || s.hasLateNode && len(c.attempts) > 0 {
 			c.runTimers()
 		}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -103,4 +104,27 @@ func TestMemberFallsSilentWhileOthersHearTheOwner(t *testing.T) {
 	assert.Zero(t, c.countReplies(c.key))
 	c.reachedByAll = nil
 	assert.Equal(t, 1, c.countReplies(c.key))
+}
+
+func TestHelloAtTheReplicaIsIdleUntilTheOwnerIsLate(t *testing.T) {
+	c := newStandbyCluster(t)
+	c.edge = c.replica
+	e := c.replica.entries.Get(testCamera)
+	initiator, err := wire.NewInitiator(c.key, 1, c.replica.computeToken(e), enrolledHello, rand.Reader)
+	require.NoError(t, err)
+	c.sendDatagram(initiator.AppendHello(nil, 0))
+	c.runFor(10 * PollInterval)
+	assert.Greater(t, e.camera.deadline, c.now.Add(time.Second))
+
+	isOwnerMissed := func(report coordinator.Report) bool { return report.IsOwnerMissed }
+	require.Zero(t, c.countReports(isOwnerMissed))
+	c.late = c.owner
+	c.runFor(PollInterval)
+	assert.Equal(t, 1, c.countReports(isOwnerMissed))
+
+	c.late, c.replies = nil, nil
+	c.applyConfiguration(e.AtEpoch(e.Epoch+1), c.nodes...)
+	require.Len(t, c.replies, 1)
+	_, _, err = initiator.ReadWelcome(c.replies[0])
+	assert.NoError(t, err)
 }
