@@ -21,11 +21,19 @@ import (
 
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
-// uplink delays and drops what a sender writes to its UDP socket.
+type delayedPacket struct {
+	data    []byte
+	address net.Addr
+	dueAt   time.Time
+}
+
+// uplink delays and drops what a sender writes to its UDP socket, and keeps its order.
 type uplink struct {
 	net.PacketConn
+	queue chan delayedPacket
 	delay atomic.Int64
 	// dropsResponses drops the answers to ICE's keepalives.
 	dropsResponses atomic.Bool
@@ -39,11 +47,11 @@ func (u *uplink) WriteTo(data []byte, address net.Addr) (int, error) {
 		u.dropCount.Add(1)
 	} else if isBindingResponse := data[0] == 1 && data[1] == 1; isBindingResponse && u.dropsResponses.Load() {
 		u.dropCount.Add(1)
-	} else if delay := time.Duration(u.delay.Load()); delay == 0 {
-		return u.PacketConn.WriteTo(data, address)
 	} else {
-		delayed := bytes.Clone(data)
-		time.AfterFunc(delay, func() { _, _ = u.PacketConn.WriteTo(delayed, address) })
+		select {
+		case u.queue <- delayedPacket{bytes.Clone(data), address, time.Now().Add(time.Duration(u.delay.Load()))}:
+		default: // The test has ended.
+		}
 	}
 	return len(data), nil
 }
@@ -51,7 +59,22 @@ func (u *uplink) WriteTo(data []byte, address net.Addr) (int, error) {
 func newUplink(t *testing.T) *uplink {
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
 	require.NoError(t, err)
-	return &uplink{PacketConn: socket}
+	u := &uplink{PacketConn: socket, queue: make(chan delayedPacket, 1<<14)}
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for {
+			select {
+			case packet := <-u.queue:
+				if wait.Sleep(t.Context(), time.Until(packet.dueAt)) == nil {
+					_, _ = socket.WriteTo(packet.data, packet.address) // The server may have closed.
+				}
+			case <-t.Context().Done():
+				return
+			}
+		}
+	})
+	return u
 }
 
 // sender is a WHIP client which, like a browser, sends a keyframe only on request.
