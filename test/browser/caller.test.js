@@ -92,6 +92,7 @@ async function verifyExport(cameraId, start, savedUntil) {
 
 test("a caller's phone and ffmpeg's WHIP are live through the death of a gateway and of a node, and their exports verify", async (t) => {
   const start = Date.now();
+  gateways.network.conditions = { delayMs: 60 };
   const drone = await cluster.requestJSON("POST", "/gateway-cameras", { name: "Drone" });
   const page = await openTestPage(t, browser, { permissions: ["clipboard-read", "clipboard-write"] });
   await signInWithLink(page, cluster, `/?cameras=${drone.id}`);
