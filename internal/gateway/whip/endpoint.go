@@ -60,7 +60,7 @@ func (s *Server) acceptOffer(w http.ResponseWriter, r *http.Request, client net.
 	if err != nil {
 		return "", http.StatusUnprocessableEntity, err
 	}
-	connection, err := s.transport.newPeerConnection(parsed.video.mimeType)
+	connection, err := s.transport.newPeerConnection(parsed)
 	if err != nil {
 		return "", http.StatusServiceUnavailable, fmt.Errorf("create a WebRTC connection: %w", err)
 	}

@@ -28,6 +28,8 @@ type videoCodec struct {
 type offer struct {
 	text  string
 	video videoCodec
+	// canStartDTLS says that the sender may be the DTLS client.
+	canStartDTLS bool
 }
 
 // parseOffer checks that text sends one video track and at most one audio track.
@@ -50,7 +52,8 @@ func parseOffer(text []byte) (parsed offer, _ error) {
 		_, isReceiveOnly := section.Attribute(sdp.AttrKeyRecvOnly)
 		_, isInactive := section.Attribute(sdp.AttrKeyInactive)
 		if kind == "video" && !isReceiveOnly && !isInactive {
-			parsed.video = selectVideoCodec(section)
+			role, _ := section.Attribute(sdp.AttrKeyConnectionSetup)
+			parsed.video, parsed.canStartDTLS = selectVideoCodec(section), role == sdp.ConnectionRoleActpass.String()
 		}
 		section.Attributes = slices.DeleteFunc(section.Attributes, isCandidate)
 	}

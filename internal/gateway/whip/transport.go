@@ -19,8 +19,6 @@ import (
 const (
 	// connectTimeout covers ICE and DTLS on a weak cellular link.
 	connectTimeout = 15 * time.Second
-	// firstRetransmissionInterval replaces the default of 1 s, since ffmpeg drops the first DTLS flight, which arrives during ICE.
-	firstRetransmissionInterval = 100 * time.Millisecond
 	// A connection fails after silenceTimeout. Each keepalive measures a round trip.
 	silenceTimeout    = 5 * time.Second
 	keepaliveInterval = 500 * time.Millisecond
@@ -72,7 +70,7 @@ func openTransport(listen string, publicAddresses []netip.Addr) (*transport, err
 	s.DisableActiveTCP(true)
 	s.SetICETimeouts(silenceTimeout, connectTimeout-silenceTimeout, keepaliveInterval)
 	s.SetDTLSConnectContextMaker(func() (context.Context, func()) { return context.WithTimeout(context.Background(), connectTimeout) })
-	s.SetDTLSRetransmissionInterval(firstRetransmissionInterval)
+	s.SetDTLSInsecureSkipHelloVerify(true) // ICE has verified the address, and the cookie would cost a round trip.
 	s.SetSRTPReplayProtectionWindow(reorderCapacity)
 	s.SetSCTPMaxMessageSize(maxMessageBytes)
 	s.SetSCTPMaxReceiveBufferSize(64 * maxMessageBytes)
@@ -114,12 +112,20 @@ func (t *transport) close() error { return errors.Join(t.udp.Close(), t.tcp.Clos
 
 // newPeerConnection returns a connection that receives one video codec and Opus, and reports losses and arrival times to the sender,
 // which adapts its bitrate by them. It does not negotiate the orientation extension, so a phone rotates its pictures itself.
-func (t *transport) newPeerConnection(videoMimeType string) (*webrtc.PeerConnection, error) {
+func (t *transport) newPeerConnection(parsed offer) (*webrtc.PeerConnection, error) {
 	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
-	if err := errors.Join(registerCodecs(engine, videoMimeType), webrtc.ConfigureRTCPReports(interceptors), webrtc.ConfigureTWCCSender(engine, interceptors)); err != nil {
+	if err := errors.Join(registerCodecs(engine, parsed.video.mimeType), webrtc.ConfigureRTCPReports(interceptors), webrtc.ConfigureTWCCSender(engine, interceptors)); err != nil {
 		return nil, err
 	}
-	api := webrtc.NewAPI(webrtc.WithSettingEngine(t.settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors))
+	// The DTLS client's timer repairs a loss, and a browser's is far shorter than pion's 1 s. A shorter one here would break
+	// ffmpeg: see journal/whip.md.
+	settings := t.settings
+	if parsed.canStartDTLS {
+		if err := settings.SetAnsweringDTLSRole(webrtc.DTLSRoleServer); err != nil {
+			return nil, err
+		}
+	}
+	api := webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors))
 	return api.NewPeerConnection(webrtc.Configuration{BundlePolicy: webrtc.BundlePolicyMaxBundle})
 }
 
