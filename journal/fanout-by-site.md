@@ -55,6 +55,9 @@ The second connection gains 40 ms at the median of a hung site, and 450 ms at p9
 
 In the virtual-time tests of `internal/api/live`, the peak picture age of a viewer whose node hangs or is cut off is below 220 ms. Without the second connection it was 350-400 ms.
 
+A node first kept links to all three members of each camera that it served, so that a change of source needed no handshake. On 60 hosts every node that we sampled had 59 links. With a link to the source alone,
+36 local nodes with 400 cameras had 28-35 links instead of 35, and used 3.93 cores instead of 3.98, in one run each. The failover peak through a hung node and a hung site was 365 / 603 ms against 373 / 602 (p50 / p99).
+
 ## What went wrong
 
 - Members first cached every watched frame, also with no reader, so that the viewers of a failed site could resume with no fetch. On three nodes every node then held every watched camera, which evicted the GOPs of unwatched
@@ -62,4 +65,6 @@ In the virtual-time tests of `internal/api/live`, the peak picture age of a view
 - Members avoided a degraded owner as a source, as other nodes do. Both then subscribed to each other, and the owner lost the demand. A member now uses the other only while that alone hears the owner.
 - A member that changed its source still named the series as replicated, and got nothing until its next renewal. A cut link froze its viewers for 550 ms.
 - A member that did not yet know a new epoch fetched frames from the former owner for a subscriber that did, and passed them on under the new epoch. A subscription now carries the members.
+- A source labeled the frames that it passed on with the epoch of its route. On 60 hosts, a site resumed after a pause, and viewers got nine current frames under an ended epoch. A former member had got them before their route,
+  whose message a disconnected lane had refused. The label is now never below the frame's own.
 - A node redirected its viewers only if it could not reach its source. The simulation found a source that was itself cut off from the owner, and a viewer frozen for as long.

@@ -21,8 +21,8 @@ import (
 // maintenanceInterval is the time between renewals of upstream subscriptions.
 const maintenanceInterval = 250 * time.Millisecond
 
-// memberCheckTicks is the number of Hub ticks between the calls of OnViewerWaiting, and of OpenLink for the other members.
-const memberCheckTicks = 4
+// waitingViewerTicks is the number of Hub ticks between the calls of OnViewerWaiting.
+const waitingViewerTicks = 4
 
 // Transport is the part of *mesh.Mesh that a Hub uses.
 type Transport interface {
@@ -31,7 +31,6 @@ type Transport interface {
 	Handle(kind mesh.Kind, handler mesh.Handler)
 	Links() []mesh.PeerState
 	ListNodeStates() []mesh.PeerState
-	OpenLink(mesh.NodeID)
 	IsInSameDomain(mesh.NodeID) bool
 	IsIsolated() bool
 	IsDegraded() bool
@@ -207,9 +206,8 @@ func (h *Hub) Tick(now media.Instant) {
 		if s.upstream != nil {
 			renewals[s.upstream.node] = s.appendSubscribe(renewals[s.upstream.node], s.accepted.listReplicatedSeries(now))
 		}
-		if s.upstream != nil && h.tickCount%memberCheckTicks == 0 {
+		if s.upstream != nil && h.tickCount%waitingViewerTicks == 0 {
 			s.reportWaitingViewer()
-			s.openMemberLinks()
 		}
 		if s.isObsolete(now) {
 			h.removeStream(s)

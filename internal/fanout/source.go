@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -93,33 +92,36 @@ func (s *stream) chooseSourceOfMember() mesh.NodeID {
 	return s.owner
 }
 
-// chooseSourceOfOutsider prefers the member in this node's failure domain, so that a frame crosses no link between sites
-// a second time, and then the owner. If no member is fit, this node is probably the slow one, and keeps its source.
+// chooseSourceOfOutsider prefers a member that frames can reach. Among those it prefers the one in this node's failure domain,
+// so that a frame crosses no link between sites a second time, and then the owner. If no member is fit, this node is probably
+// the slow one, and keeps its source. Only the source needs an open link: the voters report the others.
 func (s *stream) chooseSourceOfOutsider() mesh.NodeID {
-	var chosen mesh.NodeID
+	chosen, highestRank := s.owner, 0
+	if s.upstream != nil && s.hasMember(s.upstream.node) {
+		chosen = s.upstream.node
+	}
 	for _, member := range s.listMembers() {
-		switch {
-		case !s.isFitSource(member):
-		case s.hub.config.Mesh.IsInSameDomain(member):
-			return member
-		case chosen == 0:
-			chosen = member
+		if member == 0 || !s.hub.sources.isFit(member) {
+			continue
+		}
+		rank := 1
+		if s.hub.config.Mesh.IsInSameDomain(member) {
+			rank++
+		}
+		if !s.isCutOffFromMembers(member) {
+			rank += 2
+		}
+		if rank > highestRank {
+			chosen, highestRank = member, rank
 		}
 	}
-	if chosen == 0 && s.upstream != nil && s.hasMember(s.upstream.node) {
-		return s.upstream.node
-	}
-	return cmp.Or(chosen, s.owner)
+	return chosen
 }
 
-// isFitSource excludes a member that is cut off from an owner which this node reaches.
-func (s *stream) isFitSource(member mesh.NodeID) bool {
-	h := s.hub
-	if member == 0 || !h.sources.isFit(member) {
-		return false
-	}
-	link, _ := mesh.FindState(h.config.Mesh.Links(), member)
-	return member == s.owner || !link.Reachable || link.Hears(s.owner) || !h.sources.isFit(s.owner)
+// isCutOffFromMembers reports whether member is known to hear neither the owner nor the third member, through which it could fetch.
+func (s *stream) isCutOffFromMembers(member mesh.NodeID) bool {
+	link, _ := mesh.FindState(s.hub.config.Mesh.Links(), member)
+	return member != s.owner && link.Reachable && !link.Hears(s.owner) && !link.Hears(s.replica) && !link.Hears(s.standby)
 }
 
 // isServedOnlyByPeers reports whether no frame can come from the owner, directly or through members, while a peer hears it.
@@ -131,9 +133,10 @@ func (s *stream) isServedOnlyByPeers() bool {
 	}
 	source, _ := mesh.FindState(links, s.upstream.node)
 	for _, member := range s.listMembers() {
-		relay, _ := mesh.FindState(links, member)
-		if source.Reachable && relay.Reachable && slices.Contains(relay.Reaches, s.owner) &&
-			(member == s.upstream.node || slices.Contains(source.Reaches, member)) {
+		// Without a link to the third member, it is assumed to reach the owner. Otherwise it would take over.
+		relay, hasLink := mesh.FindState(links, member)
+		reachesOwner := !hasLink || relay.Reachable && slices.Contains(relay.Reaches, s.owner)
+		if source.Reachable && reachesOwner && (member == s.upstream.node || slices.Contains(source.Reaches, member) && member != s.hub.self) {
 			return false
 		}
 	}
@@ -167,13 +170,4 @@ func (s *stream) updateSource(now media.Instant) (hasChanged bool) {
 // hasReaderOtherThan reports whether a viewer, or another node than excluded, reads this stream.
 func (s *stream) hasReaderOtherThan(excluded mesh.NodeID) bool {
 	return len(s.cursors) > 0 || slices.ContainsFunc(s.downstreams, func(d downstream) bool { return d.node != excluded && d.epoch <= s.epoch })
-}
-
-// openMemberLinks keeps the links to all members open, so that a change of source needs no TLS handshake.
-func (s *stream) openMemberLinks() {
-	for _, member := range s.listMembers() {
-		if member != 0 && member != s.hub.self {
-			s.hub.config.Mesh.OpenLink(member)
-		}
-	}
 }

@@ -31,7 +31,6 @@ func (s *stream) subscribeUpstream(now media.Instant, source mesh.NodeID) {
 	clear(s.accepted.replicatedUntil[:]) // What replaced the subscription may have stopped replication too.
 	s.upstream = &upstream{node: source, id: s.hub.lastSubscriptionID.Add(1), loading: !isCurrent}
 	s.sendSubscribe(now)
-	s.openMemberLinks()
 	s.reportWaitingViewer()
 }
 

@@ -109,6 +109,7 @@ func (n *Network) GetTransport(node mesh.NodeID) Transport { return transport{n,
 type Transport interface {
 	fanout.Transport
 	Peers() []mesh.PeerState
+	OpenLink(mesh.NodeID)
 }
 
 type transport struct {
