@@ -72,7 +72,7 @@ func writeStateFile(directory, name string, value any) error {
 func loadIdentity(settings config.Gateway) (*identity, error) {
 	own := new(identity)
 	if err := readStateFile(settings.StateDirectory, identityFileName, own); err != nil {
-		return nil, err
+		return nil, fmt.Errorf(`%w; if it is damaged, delete it, run "fieldcam gateway add NAME", and set enrolment_token to its output`, err)
 	}
 	stored, storedErr := wire.ParseEnrolmentToken(own.Token)
 	given, err := wire.ParseEnrolmentToken(settings.EnrolmentToken)
