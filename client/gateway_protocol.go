@@ -58,6 +58,8 @@ type AssignedCamera struct {
 	HasOtherHolder bool      `json:"other_holder,omitempty"`
 	Position       *Position `json:"position,omitempty"`
 	SourceDelay    string    `json:"source_delay,omitempty"`
+	// ExpiresAt is set for a camera of kind "caller".
+	ExpiresAt Timestamp `json:"expires_at,omitzero"`
 }
 
 // GatewayClaim asks the cluster to accept a camera's frames from a gateway.

@@ -1951,6 +1951,9 @@ components:
       type: object
     AssignedCamera:
       properties:
+        expires_at:
+          format: date-time
+          type: string
         id:
           type: integer
         kind:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,12 @@ func newAssignment(received client.GatewayAssignment) *assignment {
 		}
 	}
 	return a
+}
+
+// isExpired reports whether camera's link has expired while no node answers. Otherwise the cluster withdraws the secret,
+// so that a wrong clock on this host ends no call.
+func (g *gateway) isExpired(camera assignedCamera) bool {
+	return camera.ExpiresAt != 0 && time.Now().After(camera.ExpiresAt.Time()) && !g.reporter.isReady()
 }
 
 // restoreAssignment lets a gateway that starts while the cluster is unreachable record its cameras.

@@ -38,6 +38,9 @@ func (g *gateway) acceptDigest(ctx context.Context, digest wire.PublicKey) (*ses
 			return nil, push.ErrRefused
 		}
 	}
+	if g.isExpired(camera) {
+		return nil, push.ErrRefused
+	}
 	return &session{g, camera, newCapture(digest)}, nil
 }
 

@@ -121,6 +121,10 @@ func (w *worker) reconcile(ctx context.Context) (hasEnded bool) {
 	assigned := latest.byID[w.id]
 	assigned.URL = w.getPullURL(latest)
 	w.followPullURL(assigned)
+	if w.current != nil && w.gateway.isExpired(assigned) {
+		w.logger.Info("the caller's link has expired", "expires_at", assigned.ExpiresAt.Time())
+		w.loseCapture(push.ErrRefused)
+	}
 	if w.camera == nil && w.claimer.isSuspended(assigned.secretDigest, w.secretDigest) {
 		return false
 	}

@@ -74,6 +74,9 @@ func (s *Service) buildAssignment(gateway record.GatewayID, plan pullPlan) clien
 		if source.Delay != 0 {
 			assigned.SourceDelay = source.Delay.Duration().String()
 		}
+		if source.Link != nil {
+			assigned.ExpiresAt = source.Link.ExpiresAt
+		}
 		if source.Kind == fleet.SourcePull {
 			if shouldPull, hasOtherHolder := plan.decidePull(camera.ID, source.URL, owned.GetDelegation().Holder.Gateway, gateway); shouldPull {
 				assigned.URL, assigned.HasOtherHolder = source.URL, hasOtherHolder
