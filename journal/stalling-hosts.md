@@ -97,7 +97,10 @@ two or three times in the first 3 s, each time by a member that stalled next.
 
 `overload.sh` at 0.8 of `quarter-county`, with the three nodes on one core, one run each: 4d931238 had 99.975% on time, three members 93.5%, and that without the two rules for pauses 95.4%.
 Most of the loss therefore has another cause, probably the watched frames that now go to a third node. Since then the controller discards nothing once the shards were slow before
-the pause. That change was not measured.
+the pause. That change was not measured by itself.
+
+Later, with watched frames going to the standby only when the replica is late, a run side by side on a loaded host had 81.3% against 97.8%. The urgent lane carried about 40% more than
+that of 4d931238 during the overload. One starved node had also been marked as stalling, and there were 78 epoch changes. A steady node must now also have fewer short pauses.
 
 ### Wrong guesses
 

@@ -50,15 +50,16 @@ func (s *stallMeter) observeTick(interval time.Duration, isDegraded bool) {
 // GetMinSteadyCount returns the least number of nodes on which a subcluster concentrates its video: a quarter, and at least two.
 func GetMinSteadyCount(nodeCount int) int { return max((nodeCount+3)/4, 2) }
 
-// detectStalling reports whether a node with the recent stall time own should give up its video. others holds the times of those
+// detectStalling reports whether a node with the meter own should give up its video. others holds the meters of those
 // other nodes of its subcluster that could take it, and nodeCount is the size of that subcluster.
-func detectStalling(wasStalling bool, own time.Duration, others []time.Duration, nodeCount int) bool {
+func detectStalling(wasStalling bool, own stallMeter, others []stallMeter, nodeCount int) bool {
 	threshold, factor := stallingThreshold, time.Duration(stallingFactor)
 	if wasStalling {
 		threshold, factor = threshold/stallingHysteresis, factor/stallingHysteresis
 	}
-	steady := slices.DeleteFunc(others, func(other time.Duration) bool { return factor*other > own })
-	return own >= threshold && len(steady) >= GetMinSteadyCount(nodeCount)
+	// Nodes that all lack CPU have equally many short pauses, and differ only by chance in the long ones.
+	steady := slices.DeleteFunc(others, func(other stallMeter) bool { return factor*other.recent > own.recent || factor*other.pauses > 2*own.pauses })
+	return own.recent >= threshold && len(steady) >= GetMinSteadyCount(nodeCount)
 }
 
 // updateStalls takes a tick that has followed the previous one by interval.
@@ -67,7 +68,7 @@ func (m *Mesh) updateStalls(interval time.Duration) {
 	m.stallTime.Store(int64(m.stalls.total))
 	m.pauseMs.Store(uint32(m.stalls.pauses.Milliseconds()))
 	m.metrics.stallSeconds.Set(m.stalls.total.Seconds())
-	var others []time.Duration
+	var others []stallMeter
 	nodeCount := 1
 	for _, p := range m.sortedPeers {
 		if !p.role.isLocal || m.stalls.recent < stallingThreshold/stallingHysteresis {
@@ -75,11 +76,11 @@ func (m *Mesh) updateStalls(interval time.Duration) {
 		}
 		p.mutex.Lock()
 		if nodeCount++; p.published.Reachable {
-			others = append(others, p.detector.latest.StallTime)
+			others = append(others, stallMeter{recent: p.detector.latest.StallTime, pauses: time.Duration(p.detector.latest.Load.PauseMs) * time.Millisecond})
 		}
 		p.mutex.Unlock()
 	}
-	isStalling := detectStalling(m.IsStalling(), m.stalls.recent, others, nodeCount)
+	isStalling := detectStalling(m.IsStalling(), m.stalls, others, nodeCount)
 	if m.isStalling.Swap(isStalling) != isStalling {
 		m.config.Logger.Warn("this node has started or ceased to stall more than others", "stalling", isStalling, "stall_time", m.stalls.recent)
 	}
