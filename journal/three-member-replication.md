@@ -10,16 +10,36 @@ Unless a figure says otherwise, it is from one run on a machine that other build
 
 ## Release on either acceptance
 
-Watched frames go to both followers, and one count per follower acknowledges all frames before it. A follower that has missed frames may skip them only if the
+Either follower can release a watched frame, and one count per follower acknowledges all frames before it. A follower that has missed frames may skip them only if the
 owner marks them as accepted by the other. We rejected acceptance of single frames in any order: two positions could then cover a frame that nobody has.
 
-`BenchmarkTakeover/sites`, in virtual time with 20 seeds, gives the peak picture age of cameras on a hung node, as p50 / p90 in ms. A hung replica no longer shows:
+`BenchmarkTakeover/sites`, in virtual time with 20 seeds, gives the peak picture age of cameras on a hung node, as p50 / p90 in ms. With every watched frame sent to both, a hung replica did not show:
 
 | the hung node is the camera's | peak |
 | --- | --- |
 | standby | 306 / 429 |
 | replica | 302 / 416 |
 | owner | 412 / 598 |
+
+## When the standby gets a frame
+
+At first it got every watched frame. On three nodes that took 5% and 12% more CPU than two members, in two pairs of runs on a quiet machine, and it hurt where nodes are short:
+
+| | two members | every watched frame to both | to the standby only for its viewers or a late replica |
+| --- | --- | --- | --- |
+| `narrow-ports`, on time | 99.83% | **74.7%, 91.2%** | 99.98% |
+| `scenarios/overload.sh` at scale 0.8 on one core, on time | 99.98% | **93.5%** | **96.3%** |
+
+The copy was not the only cause in `narrow-ports`. A degraded node handed all its watched cameras to the next, which was degraded a second later. A fix of that alone also gave
+99.98%. The last column has the rules of "The second copy" for slow members too, so these runs do not show what each change gains.
+
+The price is the wait until the replica counts as late, which is one or two frame intervals. In `BenchmarkTakeover/sites` a hung replica then gives 309 / 440 ms.
+A standby with viewers costs nothing extra,
+since fan-out would send it the frames anyway.
+
+Two faults followed. A replica that had just been replaced could be the only holder of the last frames, which gave a gap in 2 of 200 seeds. It now answers fetches
+for a second. And an idle camera whose replica was lost uploaded nothing, at any time since there were three members, because the storing follower changed only while frames flowed.
+That raised the p99 of a replay's first frame to 11 s on separate hosts; its small reproduction went from 21 to 1.7 s.
 
 ## The second copy
 
@@ -31,6 +51,10 @@ owner marks them as accepted by the other. We rejected acceptance of single fram
 | Any two of the three disks acknowledge. | Not built. It helps only while the owner's disk is slow, and copies to a third disk would then also start when all disks are slow. |
 
 In `noisy-hosts`, 2,185 changes of the storing follower repeated 7,384 of 1.08 million frames, and no frame was dropped.
+
+With slow ports or disks everywhere, each camera tried its standby by itself: `narrow-ports` had 1,100-1,400 changes, each of which repeated the waiting frames. `site-loss` on one saturated disk
+had 1.7-2.2 times the recording between sites, against 1.6-1.9 with two members. A follower that is slow for any camera is now no target, and an owner whose own disk is overdue
+repeats nothing. `narrow-ports` then had 56 changes. The saturated disk was not measured again.
 
 The first version sent all waiting backfill again at each change, and took a late acceptance of the former follower for proof of loss. We found that by reading, after an
 overloaded run had dropped 1,720 frames where two members dropped 7. Backfill now stays with its follower until it is overdue. That run was not repeated.
@@ -58,6 +82,12 @@ An edge that missed the owner first sent to any member that it reached. Behind a
 A partitioned owner dropped the data that it answered with a Reset. When the other nodes were only stalled, those cameras set the tail of `repeated-stalls`, since their agents
 had to find the loss. It now keeps the data and sends no ack. In `BenchmarkTakeover/no-majority` that cut the peak of the running node's cameras from 834-847 to 810 ms at
 the median, and by 19-31 ms at p90. The p99 is unchanged: it belongs to frames that were already 250-450 ms late on their links when the stall began.
+
+A restarted agent's Hello waits up to 2 s for the silence of its former run. It got no answer meanwhile, gave up its ports, and in 1 of 250 seeds landed on failed nodes
+for 6 s. A repeated Hello now gets a Reset with its own token, which agents take for a sign of life.
+
+Agents send a Hello to the successor whenever an ack is overdue. The shard decided each of them again in every poll, for 5 s, which was 23 of 2,000 millicores in `quarter-county`. Such a Hello
+now waits for a record or a late node.
 
 ## A session that continues at the successor
 
