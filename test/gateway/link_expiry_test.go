@@ -36,7 +36,7 @@ func TestCallerLinkExpiresWhileNoNodeAnswers(t *testing.T) {
 	f.waitForHolder(client.CameraKey{ID: link.Camera, Name: link.Name}, gateway)
 
 	for index := range 3 {
-		f.Kill(index)
+		require.NoError(t, f.Kill(index))
 	}
 	waitForEnd(t, "the call", ended)
 	require.False(t, time.Now().Before(link.ExpiresAt.Time()), "the call ended before expires_at")
