@@ -73,7 +73,12 @@ No seed has found a violation of fencing in the promises or the seals themselves
 | A lasting partition | A viewer stayed frozen on a node whose source was a member that was cut off from the owner. | The node tests for a route to the owner. |
 | A cut-off site with no quorum anywhere | The camera survived, and its viewers in that site stayed frozen. | The standby connection calls them over. |
 | `liveness`, 2 of 3,000 seeds | An agent that had the replica's token repeated its Hello for ever. | The owner gets that Hello too. |
+| One fault after a planned change, 2 of 200 seeds | Once the standby got frames only for its readers, the last frames could be only on a replica that had just left. | The successor fetches from it too. |
 | A first viewer on the standby | It did not end the damping of the takeover, which only the replica proposes. | The standby passes it on. |
+
+The simulation missed one violation, which a run on 60 hosts found. A former member that resumed with an outdated route passed current frames to its site under
+its old epoch. The checks covered publication on the members, and not the epoch of a delivery. With that check, a fault for joins on a resuming site found it in 1 of 1,000
+seeds that had only this fault. It needs lanes that reconnect one by one. `TestResumedMemberPassesFramesOnUnderTheirOwnEpoch` failed for 8 of 10 seeds before the fix.
 
 Wrong guesses about the checks:
 
@@ -82,6 +87,19 @@ Wrong guesses about the checks:
 - A restarted process served viewers before it had caught up, which a real one does not. That caused gaps in 37 of 200 seeds without a quorum.
 
 One gap in 300 seeds remains, with a cut link between sites, no quorum and a load balancer: both of the agent's paths kept landing in the site that is cut off from the owner, for 1.3 s.
+
+## Long runs
+
+| commit | run | result |
+| --- | --- | --- |
+| cbdc2620 | 50,000 member seeds, and 18,000 of the three older generators | All passed. |
+| 2ce5fd09 | 102,000 member seeds from 1,000,000: 2.5 billion steps, 879,000 faults, 133,000 epochs by promise, 28,600 unsealed configurations, 32,000 revocations, 11,000 restores | One failed, by a fault of the idle check: a former member's timer kept a camera's state for two minutes, and the check allowed one. |
+| 2ce5fd09 | Member seeds from 2,000,000, stopped early | One failed, by a fault of the check: a copy of a spool had sent a frame in the new epoch, and the original then sent it to the unsealed one. That is the documented limit. |
+| 2ce5fd09 | `test/promises` with `-sites -scale 0.25`, seeds 371001 to 371030, five at a time beside the simulation | All passed. Steady cameras under single faults had 4 gaps, all in one seed, and pictures up to 1.1 s old. |
+
+Both failed seeds pass with the corrected checks. Of 34 earlier runs of `test/promises` on an overloaded machine, two failed, each with the simulator seconds behind.
+In seed 370012 restarted nodes took over the 3 s that the checker allows, so a timeline truthfully said `unavailable`. It passed at a later commit with less load.
+In seed 370022 the checker was wrong: the simulator dates a backlog before its camera's registration, and a node that has no report of it yet calls that time `never_captured`.
 
 ## Epochs on hosts that stall
 

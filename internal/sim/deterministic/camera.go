@@ -53,6 +53,7 @@ type capture struct {
 // sentFrame is the state of the world when a sequence was first sent.
 type sentFrame struct {
 	at         media.Instant
+	sender     *agent
 	agentEpoch media.Epoch
 	// isRevoked is set while the frame has been sent only under a key whose revocation had succeeded.
 	isRevoked bool
@@ -109,9 +110,12 @@ func (c *camera) recordFirstSend(a *agent, sequence media.Sequence) {
 	if sent := c.sentFrames[sequence]; sent != nil {
 		// A device with a new key uploads what was refused under its old one.
 		sent.isRevoked = sent.isRevoked && isRevoked
+		if a != sent.sender { // A copy of a spool has the same frames, and need not know the other device's epoch.
+			sent.agentEpoch = min(sent.agentEpoch, a.highestEpoch)
+		}
 		return
 	}
-	c.sentFrames[sequence] = &sentFrame{at: c.sim.now, agentEpoch: a.highestEpoch, isRevoked: isRevoked}
+	c.sentFrames[sequence] = &sentFrame{at: c.sim.now, sender: a, agentEpoch: a.highestEpoch, isRevoked: isRevoked}
 }
 
 func (c *camera) getRecord() *record.Record { return c.sim.control.records[c.id] }

@@ -151,7 +151,7 @@ func TestRandomFaultDuringAPlannedChangeCausesNoGap(t *testing.T) {
 
 // An idle camera has no frames in flight, and an agent that restarts no session, so neither shows the members that the owner is gone.
 func TestRandomDomainFaultsLetAnIdleOrRestartedCameraGoLive(t *testing.T) {
-	runDomainSeeds(t, func(t *testing.T, s *Simulation) {
+	runDomainSeeds(t, func(_ *testing.T, s *Simulation) {
 		for _, c := range s.cameras {
 			c.viewer.setAway(true)
 			c.viewer.subscription.After = media.SeriesSequences{}
