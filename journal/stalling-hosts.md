@@ -95,12 +95,18 @@ two or three times in the first 3 s, each time by a member that stalled next.
 
 ### The cost under a real lack of CPU
 
-`overload.sh` at 0.8 of `quarter-county`, with the three nodes on one core, one run each: 4d931238 had 99.975% on time, three members 93.5%, and that without the two rules for pauses 95.4%.
-Most of the loss therefore has another cause, probably the watched frames that now go to a third node. Since then the controller discards nothing once the shards were slow before
-the pause. That change was not measured by itself.
+`overload.sh` at 0.8 of `quarter-county`, with the three nodes on one core, in percent on time. Other work shared that core, and the last row reverses the one before,
+so these runs neither show a loss nor rule one out.
 
-Later, with watched frames going to the standby only when the replica is late, a run side by side on a loaded host had 81.3% against 97.8%. The urgent lane carried about 40% more than
-that of 4d931238 during the overload. One starved node had also been marked as stalling, and there were 78 epoch changes. A steady node must now also have fewer short pauses.
+| runs | 4d931238 | three members | |
+| --- | --- | --- | --- |
+| one after the other | 99.975 | 93.5 | Without the two rules for pauses it was 95.4. |
+| alone | | 74.6 | The controller now discards nothing once the shards were slow before the pause. The standby gets watched frames only for its readers or a late replica. |
+| side by side | 97.8 | 81.3 | The same version. |
+| side by side | 81.2 | 91.2 | A steady node must also have fewer short pauses. |
+
+The logs of the third row showed two things. One starved node was marked as stalling, which the last row's change prevents. And the urgent lane carried about 40% more than that of
+4d931238 during the overload, probably because a starved replica is always late.
 
 ### Wrong guesses
 
