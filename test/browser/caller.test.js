@@ -129,6 +129,7 @@ test("a caller's phone and ffmpeg's WHIP are live through the death of a gateway
   await waitUntil("the picture is wide", async () => !await isUpright(tile));
 
   const resumedAt = await failGatewayAndNode(cameraId, tiles);
+  await gateways.killGateway(1, "SIGTERM");
   await waitForNewVideo(tiles);
   gateways.network.changeNetwork();
   await waitForNewVideo([tile]);

@@ -39,12 +39,12 @@ export class Gateways {
     member.isRunning = true;
   }
 
-  async killGateway(index) {
+  async killGateway(index, signal = "SIGKILL") {
     const member = this.#members[index];
     member.isRunning = false;
-    member.process.kill("SIGKILL");
-    member.closeRelay();
+    member.process.kill(signal);
     await member.exited;
+    member.closeRelay();
   }
 
   async stop() {
