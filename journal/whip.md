@@ -59,4 +59,5 @@ different loads, so they do not say exactly what each step gains. The last took 
   On a round trip of 120 ms it is spurious, and ffmpeg then sent at an eighth of real time for the rest of the connection. Every test with ffmpeg had run with no delay. The timer is
   pion's again, so ffmpeg starts 1 s late. A sender that may be the DTLS client, as a browser may, is now made the client, and repairs a loss by its own timer.
 - It reads only the answer's first candidate, and exits if that is TCP. pion's order varies. The browser test hid this, because it restarts the encoder.
+- It hung for ever when the gateway closed DTLS in order, so an upgrade stopped a camera that a crash did not. A sender that cannot be the DTLS client now gets no alert.
 - It logs a failure to read the response to DELETE. A body did not help: its trace shows that it parses the status line as a chunk size.

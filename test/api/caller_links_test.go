@@ -86,7 +86,9 @@ func TestCallerLinks(t *testing.T) {
 		responses := make([]client.PhoneResponse, 9)
 		var claims sync.WaitGroup
 		for index := range responses {
-			claims.Go(func() { responses[index] = f.relayRequest(t, index%3, link, client.PhoneClaim, fmt.Sprint(firstPhone, index)) })
+			claims.Go(func() {
+				responses[index] = f.relayRequest(t, index%3, link, client.PhoneClaim, fmt.Sprint(firstPhone, index))
+			})
 		}
 		claims.Wait()
 		winner := slices.IndexFunc(responses, func(response client.PhoneResponse) bool { return response.State == client.LinkOpen })

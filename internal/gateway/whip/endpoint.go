@@ -64,8 +64,8 @@ func (s *Server) acceptOffer(w http.ResponseWriter, r *http.Request, client net.
 	if err != nil {
 		return "", http.StatusServiceUnavailable, fmt.Errorf("create a WebRTC connection: %w", err)
 	}
-	created := newSession(s.ctx, connection, camera, parsed.video.codec, &s.counters)
-	if answer, err = created.answerOffer(parsed.text); err == nil && s.startSession(id, created, client) {
+	created := newSession(s.ctx, connection, camera, parsed, &s.counters)
+	if answer, err = created.answerOffer(); err == nil && s.startSession(id, created, client) {
 		return answer, http.StatusCreated, nil
 	}
 	if created.close(); s.ctx.Err() != nil {

@@ -32,7 +32,7 @@ var errConnectionFailed = errors.New("the WebRTC connection failed; check that t
 type session struct {
 	connection *webrtc.PeerConnection
 	camera     push.Session
-	codec      media.VideoCodec
+	offer      offer
 	counters   *counters
 	packets    chan source.RTPPacket
 	// ctx ends with the session, and its cause says why.
@@ -63,9 +63,9 @@ type pathState struct {
 	answeredAt media.Instant
 }
 
-func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera push.Session, codec media.VideoCodec, counters *counters) *session {
+func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera push.Session, parsed offer, counters *counters) *session {
 	s := &session{
-		connection: connection, camera: camera, codec: codec, counters: counters, packets: make(chan source.RTPPacket, packetQueueLength),
+		connection: connection, camera: camera, offer: parsed, counters: counters, packets: make(chan source.RTPPacket, packetQueueLength),
 		path: pathState{latestRoundTrip: defaultRoundTrip}, positionLimiter: rate.NewLimiter(rate.Every(minPositionInterval), 2),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
@@ -83,8 +83,8 @@ func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera p
 }
 
 // answerOffer returns an answer with all of the gateway's candidates.
-func (s *session) answerOffer(offer string) (string, error) {
-	if err := s.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer}); err != nil {
+func (s *session) answerOffer() (string, error) {
+	if err := s.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: s.offer.text}); err != nil {
 		return "", fmt.Errorf("apply the offer: %w", err)
 	}
 	gathered := webrtc.GatheringCompletePromise(s.connection)
@@ -109,7 +109,7 @@ func (s *session) start() *source.Input {
 	defer s.mutex.Unlock()
 	s.readers.Go(s.watchPath)
 	return source.NewRTPInput(source.RTPInputConfig{
-		Name: "whip", Codec: s.codec, Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
+		Name: "whip", Codec: s.offer.video.codec, Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
 	})
 }
 
@@ -118,6 +118,10 @@ func (s *session) close() {
 	s.mutex.Lock()
 	s.cancel(nil)
 	s.mutex.Unlock()
+	if !s.offer.canStartDTLS {
+		// Such a sender is ffmpeg, which hangs for ever on a DTLS alert. Without one, it notices the closed port or the silence.
+		_ = s.connection.SCTP().Transport().ICETransport().Stop()
+	}
 	_ = s.connection.GracefulClose() // The sender may be gone.
 	s.readers.Wait()
 }
