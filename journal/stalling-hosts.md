@@ -90,6 +90,8 @@ The final version against 4d931238, alternately on a quiet machine of 32 cores, 
 | 4d931238 | 99.831, 99.852, 99.992 | 658, 704, 621 | 1.96, 2.03, 1.59 | 1,572, 1,735, 1,692 | 1.134, 1.139, 1.138 | 18.1, 19.0, 12.4 |
 | 360aa9b3 | 99.995, 99.993, 99.980 | 518, 505, **568** | 1.06, 0.99, 1.12 | 806, 825, 759 | 1.106, 1.106, 1.103 | 1.5, 1.6, 1.6 |
 
+Four later runs on the shared machine, three of them with other seeds, met every target but one: 99.947, 99.932, 99.981 and 99.973% were on time, against 99.98%.
+
 The target for the delay is 550 ms. In the traced runs, most late frames and most frozen time fell in the first 10 s, before the last host was marked. The worst cameras were taken over
 two or three times in the first 3 s, each time by a member that stalled next.
 

@@ -58,7 +58,9 @@ func detectStalling(wasStalling bool, own stallMeter, others []stallMeter, nodeC
 		threshold, factor = threshold/stallingHysteresis, factor/stallingHysteresis
 	}
 	// Nodes that all lack CPU have equally many short pauses, and differ only by chance in the long ones.
-	steady := slices.DeleteFunc(others, func(other stallMeter) bool { return factor*other.recent > own.recent || factor*other.pauses > 2*own.pauses })
+	steady := slices.DeleteFunc(others, func(other stallMeter) bool {
+		return factor*other.recent > own.recent || factor*other.pauses > 2*own.pauses
+	})
 	return own.recent >= threshold && len(steady) >= GetMinSteadyCount(nodeCount)
 }
 
