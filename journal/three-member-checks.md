@@ -96,6 +96,7 @@ One gap in 300 seeds remains, with a cut link between sites, no quorum and a loa
 | 2ce5fd09 | 102,000 member seeds from 1,000,000: 2.5 billion steps, 879,000 faults, 133,000 epochs by promise, 28,600 unsealed configurations, 32,000 revocations, 11,000 restores | One failed, by a fault of the idle check: a former member's timer kept a camera's state for two minutes, and the check allowed one. |
 | 2ce5fd09 | Member seeds from 2,000,000, stopped early | One failed, by a fault of the check: a copy of a spool had sent a frame in the new epoch, and the original then sent it to the unsealed one. That is the documented limit. |
 | 2ce5fd09 | `test/promises` with `-sites -scale 0.25`, seeds 371001 to 371030, five at a time beside the simulation | All passed. Steady cameras under single faults had 4 gaps, all in one seed, and pictures up to 1.1 s old. |
+| 05d437dc | 40,000 member seeds from 3,000,000, and 6,000 of the three older generators | All passed. |
 
 Both failed seeds pass with the corrected checks. Of 34 earlier runs of `test/promises` on an overloaded machine, two failed, each with the simulator seconds behind.
 In seed 370012 restarted nodes took over the 3 s that the checker allows, so a timeline truthfully said `unavailable`. It passed at a later commit with less load.
