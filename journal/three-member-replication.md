@@ -28,10 +28,14 @@ At first it got every watched frame. On three nodes that took 5% and 12% more CP
 | | two members | every watched frame to both | to the standby only for its viewers or a late replica |
 | --- | --- | --- | --- |
 | `narrow-ports`, on time | 99.83% | **74.7%, 91.2%** | 99.98% |
-| `scenarios/overload.sh` at scale 0.8 on one core, on time | 99.98% | **93.5%** | **96.3%** |
+| `scenarios/overload.sh` at scale 0.8 on one core, on time | 99.98%, 99.98% | **93.5%** | **96.3%**, 99.98% |
 
 The copy was not the only cause in `narrow-ports`. A degraded node handed all its watched cameras to the next, which was degraded a second later. A fix of that alone also gave
 99.98%. The last column has the rules of "The second copy" for slow members too, so these runs do not show what each change gains.
+
+The overload runs shared their one core with other work, and their results follow the machine's load more than the code. Under a lack of CPU every follower seems late, so we tried
+sending no such copy while the owner's polls average over 8 ms. That run gave 97.0%, and the urgent lane still rose from 28 to 45 MB in 2 s during the overload. It was not kept, and
+the cause of that rise is not known.
 
 The price is the wait until the replica counts as late, which is one or two frame intervals. In `BenchmarkTakeover/sites` a hung replica then gives 309 / 440 ms.
 A standby with viewers costs nothing extra,
