@@ -91,6 +91,10 @@ takeover waits for a disk. `BenchmarkCoordinator` needs 11 ms for the tick in wh
 
 A third pair of runs, with seed 43, had a disturbed host: 1,109 against 412 ms where the owner was hit, and 9.8 against 9.6 cores.
 
+[The final figures](../docs/performance.md#sites-and-failover) are on tmpfs. `region` misses its limit of 8 cores by 7-9% on a quiet host. Side by side on one machine, a steady node used 184
+millicores against 162, spread over the shards, fan-out, the viewers' connections and the mesh at 2-4 each. The p99 of the peak age is at its limit of 1,000 ms in `site-loss` and `far-sites`,
+and above it in one seed of three. The last new sessions come within 400 ms in `site-loss`, so that tail lies after the takeover.
+
 ## What gets worse
 
 Nine nodes in three sites 20 ms apart, cameras of 400 kbit/s that are all watched, three seeds each, alternating with commit 4d931238 on a busy machine. Runs during which another
