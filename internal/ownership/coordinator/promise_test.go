@@ -205,7 +205,7 @@ func FuzzHandleMessage(f *testing.F) {
 	}})
 	require.NoError(f, err)
 	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Fuzz(func(_ *testing.T, data []byte) {
 		c, first := newTestCoordinator(3, 3, ""), &record.Record{Camera: testCamera, Revision: 1}
 		first.Configuration = record.Configuration{Epoch: 1, Owner: newMember(1), Replica: newMember(2), Standby: newMember(3)}
 		c.applyRecord(first)
