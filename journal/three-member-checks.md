@@ -113,3 +113,8 @@ Four watched cameras ran for five virtual minutes, on hosts that pause for 30 to
 | all | 128 to 195 | 75 to 115 days |
 
 That counts only time in which the camera is watched and the hosts stall.
+
+## The idle check keeps its limit
+
+Commit 05d437dc gave the idle check 11 minutes, and 100,000 seeds passed with that. The limit is 60 s again, because a longer one hides work that outlasts a storm.
+Under it, one of the 102,000 seeds at 2ce5fd09 failed that check. The former member's timer is an open fault, and the long run has not been repeated.

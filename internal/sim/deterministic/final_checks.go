@@ -13,9 +13,6 @@ import (
 // recoveryTimeout exceeds the agent's longest wait after a refusal.
 const recoveryTimeout = 60 * time.Second
 
-// idleTimeout exceeds the longest probation of a node. A former member keeps a camera's state until its timer for that has fired.
-const idleTimeout = 11 * time.Minute
-
 // idleDuration exceeds the longest interval at which a member repeats a message.
 const idleDuration = 10 * time.Second
 
@@ -33,7 +30,7 @@ func (s *Simulation) finishRun() (Summary, error) {
 	}
 	s.runUntil(recoveryTimeout, s.findBacklog)
 	if s.requiresIdleEnd {
-		s.runUntil(idleTimeout, s.findBackgroundWork)
+		s.runUntil(recoveryTimeout, s.findBackgroundWork)
 	}
 	for _, n := range s.nodes {
 		n.killProcess(true)

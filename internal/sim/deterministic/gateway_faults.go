@@ -36,7 +36,6 @@ var gatewayFaults = []fault{
 // RunGatewaySeed is RunMemberSeed for cameras that move between three gateways.
 func RunGatewaySeed(seed uint64, trace io.Writer) (Summary, error) {
 	config := drawMemberConfig(seed, rand.New(rand.NewPCG(seed, 6)), trace)
-	config.MemoryLimitBytes *= 4 // Backlogs must upload beside live video, which alone fills the share of backfill under the usual limit.
 	s := newSimulation(config)
 	s.writeTrace("%+v", s.config)
 	for _, c := range s.cameras {
