@@ -58,5 +58,5 @@ console counted a picture as drawn on a lost canvas context, and that no documen
 | A replay or export continued after its camera left the user's groups. | Each camera lookup of a stream registers the camera for the 200 ms access check. |
 | A node that was being refilled searched an incomplete audit log. | See [audit-log.md](audit-log.md). |
 | The console's watchdog covered the wall up to 1 s after the main thread blocked, whatever each picture's age. | Each tile has a compositor animation that ends when its picture is 1,450 ms old. Marking in the worker was not built: the LIVE badge is outside the canvas, and a worker can block too. |
-| etcd's `Fatal` ended a voter's process when it could not read or write its log. | See [N4](bug-N4-full-state-disk.md). A failed read of its memory-mapped database still ends the process. |
+| etcd's `Fatal` ended a voter's process when it could not read or write its log. | See [N4](bugs/N4-full-state-disk.md). A failed read of its memory-mapped database still ends the process. |
 | Nothing cleared etcd's space alarm. | Clearing it is not enough: our compaction starts with a put, which the alarm refuses, and the quota applies to the file's size. Each member now compacts without the put, defragments, and clears the alarm. A control state above 80% of the quota still stays read-only. |

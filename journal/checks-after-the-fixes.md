@@ -17,7 +17,7 @@ repair has run. The frames read `unavailable` meanwhile, and the final replay ha
 
 **The four runs of the client record:**
 
-- One showed [AP1](bug-AP1-drain-beside-a-cut-link.md), and a pause that read `lost` ([T2](bug-T2-long-input-loss.md)).
+- One showed [AP1](bugs/AP1-drain-beside-a-cut-link.md), and a pause that read `lost` ([T2](bugs/T2-long-input-loss.md)).
 - In one, four reads timed out while the store was paused. Its checker also took three frames for acknowledged that the agent had not read yet.
 - In one, an export counted five pictures as `undecodable`. That was not traced. Earlier runs showed the same at an irregular frame interval
   after both of a camera's nodes had restarted.

@@ -1,7 +1,7 @@
 # Tests that failed by chance on a busy machine
 
 Repeated runs of `make test-cluster` on 8 busy cores failed 7 times in 8. One cause was in the product:
-[a large commit caused repeated elections](bug-large-commit-elections.md). The others were in the tests.
+[a large commit caused repeated elections](bugs/large-commit-elections.md). The others were in the tests.
 
 | Test | Cause | Fix |
 | --- | --- | --- |

@@ -37,5 +37,5 @@ next comparison has the exact times of what was copied, so any error is correcte
 
 ## Spreading
 
-bug-J10-drain-leaves-one-domain.md rejected a third copy of all footage that is in one domain, because the first node of a new domain would fill up. Completeness by domain needs those
+bugs/J10-drain-leaves-one-domain.md rejected a third copy of all footage that is in one domain, because the first node of a new domain would fill up. Completeness by domain needs those
 copies, and the same reserve now bounds them. They come last, and do not count as under-replicated.

@@ -64,7 +64,7 @@ and sign-in, so a signing service would have protected little, and renewal would
 - An image of the first node from before the second voter, data directories included, cannot be told from a new cluster.
   Started alone, it serves its own state until another voter's log shows a later configuration.
 - 1 of 20,000 random runs with intact disks waited for an operator: a leader had committed its own removal and held one
-  further entry, which [may be committed](bug-N1-commit-after-membership-change.md).
+  further entry, which [may be committed](bugs/N1-commit-after-membership-change.md).
 
 ## What went wrong
 
