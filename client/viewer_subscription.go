@@ -66,6 +66,7 @@ type Subscription struct {
 	sourceDelay      media.SourceDelay
 	playout          media.Playout
 	isDecoderLimited bool
+	isKeyframesOnly  bool
 	err              error
 }
 
@@ -94,11 +95,19 @@ func (s *Subscription) HasUnsupportedCodec() bool { return s.hasUnsupportedCodec
 
 // SetDecoderLimited says whether the caller is too slow for this feed's main video. The node then sends the
 // low rate, if the camera has one and ViewerConfig.Tracks lists it.
-func (s *Subscription) SetDecoderLimited(isLimited bool) {
+func (s *Subscription) SetDecoderLimited(isLimited bool) { s.setOption(&s.isDecoderLimited, isLimited) }
+
+// SetKeyframesOnly says whether the caller needs only this feed's keyframes, as for a thumbnail. They are those of the
+// low rate, if the camera has one and ViewerConfig.Tracks lists it.
+func (s *Subscription) SetKeyframesOnly(isKeyframesOnly bool) {
+	s.setOption(&s.isKeyframesOnly, isKeyframesOnly)
+}
+
+func (s *Subscription) setOption(option *bool, value bool) {
 	v := s.viewer
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	s.isDecoderLimited = isLimited
+	*option = value
 	if v.connection != nil && v.connection.conn.Subprotocol() != protocol.NameV1 {
 		v.connection.sendRequest(s.newRequest(protocol.RequestUpdate))
 	}
@@ -121,6 +130,7 @@ func (s *Subscription) newRequest(requestType protocol.RequestType) protocol.Req
 		Tracks:         tracks,
 		Codecs:         s.viewer.client.listVideoCodecs(),
 		DecoderLimited: s.isDecoderLimited,
+		KeyframesOnly:  s.isKeyframesOnly,
 		FollowsMoves:   true,
 		OnLowRate:      s.playout.Newest().Track == TrackLowVideo,
 	}

@@ -125,8 +125,14 @@ func (c *cursor) selectEntryOf(now media.Instant, series media.Series) *entry {
 	if len(unsent) == 0 {
 		return nil
 	}
-	isTimely := func(e *entry) bool { return !isNew && now.Sub(max(e.arrivedAt, c.enteredAt)) < maxLag }
 	hasKeyframeAhead := cached.lastKeyframe >= unsent[0].Sequence
+	if c.options.IsKeyframesOnly && isVideoSeries(series) {
+		if !hasKeyframeAhead {
+			return nil
+		}
+		return &cached.entriesAfter(cached.lastKeyframe - 1)[0]
+	}
+	isTimely := func(e *entry) bool { return !isNew && now.Sub(max(e.arrivedAt, c.enteredAt)) < maxLag }
 	if unsent[0].Sequence == last+1 && (isTimely(&unsent[0]) || !hasKeyframeAhead) {
 		return &unsent[0]
 	}

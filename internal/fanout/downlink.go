@@ -35,7 +35,7 @@ func (c *cursor) measureRates(now media.Instant) feedRates {
 		rates.low = rates.main
 	case rates.low == 0:
 		rates.low = assumedLowRatio * rates.main
-	case c.options.IsDecoderLimited || !c.canDecode(media.SeriesMain):
+	case c.needsLowRate():
 		rates.main = rates.low
 	}
 	for _, series := range media.SeriesByPriority {

@@ -24,6 +24,11 @@ func isVideoSeries(series media.Series) bool {
 	return series == media.SeriesMain || series == media.SeriesLow
 }
 
+// needsLowRate reports whether the viewer prefers the low rate whatever the capacity of its connection.
+func (c *cursor) needsLowRate() bool {
+	return c.options.IsDecoderLimited || c.options.IsKeyframesOnly || !c.canDecode(media.SeriesMain)
+}
+
 // updatePreference follows the viewer's limits. After they end, the low rate stays preferred until the next
 // main keyframe, because the GOP so far would be a burst that stalls a connection with little spare capacity.
 func (c *cursor) updatePreference(now media.Instant) {
@@ -31,7 +36,7 @@ func (c *cursor) updatePreference(now media.Instant) {
 	switch {
 	case !c.canUseLowRate():
 		preferred, c.video.current = media.SeriesMain, media.SeriesMain
-	case c.video.isDownlinkLimited || c.options.IsDecoderLimited || !c.canDecode(media.SeriesMain):
+	case c.video.isDownlinkLimited || c.needsLowRate():
 		preferred, c.video.limitedKeyframe = media.SeriesLow, lastKeyframe
 	case lastKeyframe > c.video.limitedKeyframe:
 		preferred = media.SeriesMain

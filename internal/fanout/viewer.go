@@ -17,6 +17,8 @@ type Options struct {
 	FurtherSeries media.SeriesSet
 	// IsDecoderLimited is set if the viewer cannot decode the main video in time.
 	IsDecoderLimited bool
+	// IsKeyframesOnly limits the video to keyframes, of the low rate if the viewer accepts that.
+	IsKeyframesOnly bool
 	// Codecs are those that the viewer decodes. It gets no picture in another.
 	Codecs media.VideoCodecSet
 }

@@ -219,3 +219,15 @@ func TestItemKeepsItsPayloadAfterTheCacheHasDroppedIt(t *testing.T) {
 		assert.Panics(t, outdatedCopy.RetainPayload, "the item had the last reference")
 	})
 }
+
+func TestKeyframesOnlyViewerSkipsOtherFramesUntilTheOptionEnds(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{Options: fanout.Options{IsKeyframesOnly: true}})
+		requireFrames(t, viewer, 0, 0, 1)
+		c.PublishFrames(camera, 1, 1, 10, 65)
+		requireFrames(t, viewer, 1, 60, 61)
+		viewer.SetOptions(media.Now(), 1, fanout.Options{})
+		requireFrames(t, viewer, 61, 61, 65)
+	})
+}

@@ -251,7 +251,10 @@ func (s *session) handleRequest(request receivedRequest) error {
 }
 
 func parseOptions(request *protocol.Request) fanout.Options {
-	return fanout.Options{FurtherSeries: request.AcceptedSeries(), IsDecoderLimited: request.DecoderLimited, Codecs: media.ParseVideoCodecSet(request.Codecs)}
+	return fanout.Options{
+		FurtherSeries: request.AcceptedSeries(), IsDecoderLimited: request.DecoderLimited, IsKeyframesOnly: request.KeyframesOnly,
+		Codecs: media.ParseVideoCodecSet(request.Codecs),
+	}
 }
 
 func (s *session) openFeed(request receivedRequest) error {

@@ -40,7 +40,7 @@ type RequestType string
 const (
 	RequestSubscribe   RequestType = "subscribe"
 	RequestUnsubscribe RequestType = "unsubscribe"
-	// RequestUpdate replaces a subscription's Tracks, Codecs and DecoderLimited.
+	// RequestUpdate replaces a subscription's Tracks, Codecs, DecoderLimited and KeyframesOnly.
 	RequestUpdate RequestType = "update"
 	// RequestAck answers the oldest unanswered RecordAckRequest.
 	RequestAck RequestType = "ack"
@@ -64,6 +64,8 @@ type Request struct {
 	Codecs []string `json:"codecs,omitempty"`
 	// DecoderLimited asks for the low-rate video whatever the connection's capacity.
 	DecoderLimited bool `json:"decoder_limited,omitempty"`
+	// KeyframesOnly asks for only the keyframes of the video, and for those of the low rate if Tracks has it.
+	KeyframesOnly bool `json:"keyframes_only,omitempty"`
 	// OnLowRate says that the last picture received was of the low-rate video.
 	OnLowRate bool `json:"on_low_rate,omitempty"`
 	// FollowsMoves says that the viewer tries the Addresses of a NoticeRedirect first.
