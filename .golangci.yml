@@ -55,6 +55,13 @@ linters:
             - { pkg: example.com/fieldcam/internal/auth, desc: auth depends on cluster }
             - { pkg: example.com/fieldcam/internal/fleet, desc: fleet depends on cluster }
             - { pkg: example.com/fieldcam/internal/ownership, desc: ownership depends on cluster }
+        footage:
+          files: ["**/internal/recording/footage/*.go", "!$test"]
+          list-mode: lax
+          allow: [example.com/fieldcam/internal/media, example.com/fieldcam/internal/store, example.com/fieldcam/internal/ownership/record]
+          deny:
+            - { pkg: example.com/fieldcam, desc: "footage depends on media, store and record only" }
+            - { pkg: context$, desc: footage does no I/O }
         etcd:
           files: ["!**/internal/cluster/**"]
           deny:

@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/directory"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/timetext"
 )
 
@@ -62,7 +62,7 @@ func (s *Server) listAlarms(state *clusterState, grant auth.Grant) []client.Alar
 	return append(append(alarms, s.listShortageAlarms(state, grant.Role)...), s.listBudgetAlarms(state.overview, grant)...)
 }
 
-func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []recording.RetentionRule) []client.Alarm {
+func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []retention.Rule) []client.Alarm {
 	nodes, storage := state.nodes, state.storage
 	alarms := alarmList{}
 	recovery := ""
@@ -141,7 +141,7 @@ func (s *Server) listBudgetAlarms(overview *directory.Overview, grant auth.Grant
 }
 
 // keepsFootageFor reports whether any camera's recordings may go on growing for days.
-func (s *Server) keepsFootageFor(days float64, rules []recording.RetentionRule) bool {
+func (s *Server) keepsFootageFor(days float64, rules []retention.Rule) bool {
 	groups := s.Fleet.CountByGroup()
 	for _, rule := range rules {
 		if float64(rule.Period) < days*float64(timetext.Day) {

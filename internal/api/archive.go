@@ -9,10 +9,10 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/archive/driver"
 )
 
-func describeArchive(status *recording.ArchiveStatus) *client.ArchiveStatus {
+func describeArchive(status *driver.Status) *client.ArchiveStatus {
 	if status == nil {
 		return nil
 	}
@@ -24,15 +24,15 @@ func describeArchive(status *recording.ArchiveStatus) *client.ArchiveStatus {
 }
 
 // addArchiveFaults gives the server's errors, which name the endpoint and the bucket, only to administrators.
-func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []client.NodeStatus, isAdministrator bool) {
+func (l *alarmList) addArchiveFaults(status *driver.Status, nodes []client.NodeStatus, isAdministrator bool) {
 	if status == nil {
 		return
 	}
-	addFault := func(kind client.AlarmKind, summary string, getCause func(recording.ArchiveNodeStatus) string) {
+	addFault := func(kind client.AlarmKind, summary string, getCause func(driver.NodeStatus) string) {
 		var names []string
 		var detail string
 		for _, node := range nodes {
-			index := slices.IndexFunc(status.Nodes, func(other recording.ArchiveNodeStatus) bool { return int(other.Node) == node.ID })
+			index := slices.IndexFunc(status.Nodes, func(other driver.NodeStatus) bool { return int(other.Node) == node.ID })
 			if index < 0 || getCause(status.Nodes[index]) == "" {
 				continue
 			}
@@ -42,13 +42,13 @@ func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []cl
 		}
 		l.add(len(names) > 0, kind, "%s: %s.%s", summary, formatNodeNames(names, nodes), detail)
 	}
-	addFault(client.AlarmArchiveError, "The archive cannot be used by", func(node recording.ArchiveNodeStatus) string {
+	addFault(client.AlarmArchiveError, "The archive cannot be used by", func(node driver.NodeStatus) string {
 		if !node.Configured {
 			return "its configuration has no archive section"
 		}
 		return node.Error
 	})
-	addFault(client.AlarmArchiveStalled, "Uploads to the archive have stalled on", func(node recording.ArchiveNodeStatus) string {
+	addFault(client.AlarmArchiveStalled, "Uploads to the archive have stalled on", func(node driver.NodeStatus) string {
 		if !node.Stalled {
 			return ""
 		}

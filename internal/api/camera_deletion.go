@@ -12,7 +12,8 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 )
 
 // maxDeletedCameras keeps a deletion within one atomic commit.
@@ -40,7 +41,7 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	if err := c.commitClaims(slices.Concat(rowKeys, convertSlice(cameras, formatRecordKey))); err != nil {
 		return noContent{}, err
 	}
-	ctx := control.WithPrecondition(c.ctx, recording.LastHoldKey, func(control.Entry) error { return s.checkUnheld(c.ctx, cameras) })
+	ctx := control.WithPrecondition(c.ctx, retention.LastHoldKey, func(control.Entry) error { return s.checkUnheld(c.ctx, cameras) })
 	listRevocations := func() ([]control.Op, error) { return s.prepareDeletion(c.ctx, cameras, checked) }
 	if err := s.Fleet.DeleteCameras(ctx, convertSlice(cameras, getCameraID), c.principal, listRevocations); err != nil {
 		return noContent{}, err
@@ -149,11 +150,11 @@ func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera) error
 	switch {
 	case err != nil:
 		return err
-	case state == recording.StateSaved:
+	case state == footage.StateSaved:
 		return apierror.Errorf(apierror.Conflict,
 			"camera %q has saved footage; it can be deleted once the retention of group %q has expired that footage",
 			camera.Name, camera.Group)
-	case state == recording.StateUnavailable:
+	case state == footage.StateUnavailable:
 		return apierror.Errorf(apierror.Conflict, "camera %q may have footage on a node that does not answer or has a failed disk", camera.Name)
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
@@ -19,6 +20,7 @@ import (
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -46,8 +48,8 @@ func TestRefusedDeletionOfACameraWithAnUnsealedEpochRevokesNoKey(t *testing.T) {
 	t.Cleanup(emptyArchive.Close)
 	recordings, err := recording.New(recording.Config{
 		Store: localStore, Mesh: meshtest.New(t, 1).Meshes[0], Control: controlStore, ExportKey: make([]byte, ed25519.PrivateKeySize),
-		FindCamera: func(media.CameraID) (recording.Camera, bool) { return recording.Camera{}, true },
-		Archive:    recording.ArchiveConfig{Archive: emptyArchive}, Logger: logger,
+		FindCamera: func(media.CameraID) (footage.Camera, bool) { return footage.Camera{}, true },
+		Archive:    driver.Settings{Archive: emptyArchive}, Logger: logger,
 	})
 	require.NoError(t, err)
 	// The key was rotated, and no device has used the new one.

@@ -13,7 +13,7 @@ import (
 	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/upload"
 )
 
@@ -122,11 +122,11 @@ func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) 
 	return event, true
 }
 
-func (s *Server) findChangedHold(id string, op control.Op) recording.Hold {
-	hold, err := control.Codec[recording.Hold]{Version: 1}.Decode(op.Value)
+func (s *Server) findChangedHold(id string, op control.Op) retention.Hold {
+	hold, err := control.Codec[retention.Hold]{Version: 1}.Decode(op.Value)
 	if err != nil { // A deletion has no value.
 		holds := s.Recording.ListHolds()
-		if index := slices.IndexFunc(holds, func(hold recording.Hold) bool { return hold.ID == id }); index >= 0 {
+		if index := slices.IndexFunc(holds, func(hold retention.Hold) bool { return hold.ID == id }); index >= 0 {
 			return holds[index]
 		}
 	}

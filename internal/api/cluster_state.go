@@ -8,13 +8,13 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/directory"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
 // subclusterReport is what only the nodes of a subcluster know. It reaches the others in a directory.Report.
 type subclusterReport struct {
-	Storage   recording.Status
+	Storage   repair.Status
 	Shortages []controller.Shortage
 }
 
@@ -31,7 +31,7 @@ type clusterState struct {
 	// cutOffNames are the nodes that run and have no quorum.
 	cutOffNames []string
 	cutLinks    [][2]string
-	storage     recording.Status
+	storage     repair.Status
 	shortages   []controller.Shortage
 	overview    *directory.Overview
 }
@@ -73,7 +73,7 @@ func (s *Server) decodeReports(overview *directory.Overview) map[control.Subclus
 			continue
 		}
 		if received.IsOutdated {
-			report.Storage, report.Shortages = recording.MarkSilent(report.Storage), nil
+			report.Storage, report.Shortages = repair.MarkSilent(report.Storage), nil
 		}
 		decoded.bySubcluster[received.Subcluster] = report
 	}
@@ -92,7 +92,7 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 	state := &clusterState{hasQuorum: !s.lacksQuorum(), shortages: slices.Clone(own.Shortages), overview: overview}
 	nodes := s.Nodes.List()
 	self, _ := s.Nodes.Get(s.Mesh.Self().Node)
-	storages := []recording.Status{own.Storage}
+	storages := []repair.Status{own.Storage}
 	for _, subcluster := range control.ListSubclusters(nodes) {
 		if subcluster == self.Subcluster {
 			continue
@@ -105,7 +105,7 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 			}
 		}
 	}
-	state.storage = recording.MergeStatuses(storages...)
+	state.storage = repair.MergeStatuses(storages...)
 	state.nodes = s.describeNodes(nodes, state.storage)
 	state.cutLinks = listCutLinks(self.ID, state.nodes, s.Mesh.Peers())
 	states := s.Mesh.ListNodeStates()
@@ -118,9 +118,9 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 }
 
 // describeNodes joins the node table, the failure detector and the storage status.
-func (s *Server) describeNodes(nodes []control.NodeInfo, storage recording.Status) []client.NodeStatus {
+func (s *Server) describeNodes(nodes []control.NodeInfo, storage repair.Status) []client.NodeStatus {
 	states, clockOffsets := s.Mesh.ListNodeStates(), s.Mesh.ClockOffsets()
-	stores := map[int]recording.NodeStatus{}
+	stores := map[int]repair.NodeStatus{}
 	for _, store := range storage.Nodes {
 		stores[int(store.Node)] = store
 	}

@@ -16,7 +16,7 @@ import (
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/shortage/controller"
 	"example.com/fieldcam/internal/store"
 )
@@ -43,13 +43,13 @@ func newStateServer(isReachable func(control.NodeInfo) bool) *Server {
 
 func TestClusterStateJoinsTheReportsOfAllSubclusters(t *testing.T) {
 	server := newStateServer(func(control.NodeInfo) bool { return true })
-	complete := recording.Status{CheckedAt: 5, RepairComplete: true, RepairProgress: 1}
+	complete := repair.Status{CheckedAt: 5, RepairComplete: true, RepairProgress: 1}
 	shortage := controller.Shortage{IsInCluster: true, Duration: time.Minute}
 	own := subclusterReport{Storage: complete, Shortages: []controller.Shortage{shortage}}
 	others := map[control.SubclusterID]subclusterReport{1: own, 2: own, 3: own}
 	assert.False(t, server.joinClusterState(&directory.Overview{}, own, others).storage.RepairComplete, "with no report of one subcluster")
 
-	complete.Nodes = []recording.NodeStatus{{Node: 60, Disks: []store.DiskStatus{{FreeBytes: 7}, {Failed: true}}}}
+	complete.Nodes = []repair.NodeStatus{{Node: 60, Disks: []store.DiskStatus{{FreeBytes: 7}, {Failed: true}}}}
 	others[4] = subclusterReport{Storage: complete}
 	state := server.joinClusterState(&directory.Overview{}, own, others)
 	assert.True(t, state.storage.RepairComplete)

@@ -11,20 +11,20 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 )
 
 const confirmationParameter = "confirm_deletion"
 
 // applyPolicyChange runs a change that may delete footage, and returns a suffix for its audit event.
-func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deletion, error)) (auditSuffix string, err error) {
+func (c *call) applyPolicyChange(change func(isConfirmed bool) (retention.Deletion, error)) (auditSuffix string, err error) {
 	isConfirmed := c.query.readBool(confirmationParameter)
-	c.ctx = recording.WithShownDeletion(c.ctx, c.query.readString("deletion_token"))
+	c.ctx = retention.WithShownDeletion(c.ctx, c.query.readString("deletion_token"))
 	if c.query.err != nil {
 		return "", c.query.err
 	}
 	deletion, err := change(isConfirmed)
-	if errors.Is(err, recording.ErrUnconfirmed) {
+	if errors.Is(err, retention.ErrUnconfirmed) {
 		var horizon string
 		if deletion.Horizon != 0 {
 			horizon = "within " + english.Plural(int(math.Ceil(deletion.Horizon.Hours()/24)), "day", "") + " "
@@ -37,13 +37,13 @@ func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deleti
 		}
 		return "", refusal
 	}
-	if err != nil || deletion == (recording.Deletion{}) {
+	if err != nil || deletion == (retention.Deletion{}) {
 		return "", err
 	}
 	return "; confirmed the deletion of " + formatDeletion(deletion), nil
 }
 
-func formatDeletion(deletion recording.Deletion) string {
+func formatDeletion(deletion retention.Deletion) string {
 	var parts []string
 	if deletion.CameraCount > 0 {
 		length := humanize.CommafWithDigits(deletion.VideoSeconds/time.Hour.Seconds(), 1) + " h"

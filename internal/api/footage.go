@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/recording/continuity"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 const streamBufferSize = 64 << 10
@@ -40,12 +41,12 @@ func (s *Server) getTimeline(c *call) (client.Timeline, error) {
 		return client.Timeline{}, err
 	}
 	intervals, gaps, err := s.Recording.DescribeTracks(c.ctx, camera.ID, period, series...)
-	return client.Timeline{Ranges: convertSlice(intervals, func(interval recording.Interval) client.TimelineRange {
+	return client.Timeline{Ranges: convertSlice(intervals, func(interval footage.Interval) client.TimelineRange {
 		return client.TimelineRange{TimeRange: interval.TimeRange, State: string(interval.State)}
 	}), TrackGaps: convertSlice(gaps, describeGap)}, err
 }
 
-func describeGap(gap recording.Gap) client.ReplayGap {
+func describeGap(gap footage.Gap) client.ReplayGap {
 	return client.ReplayGap{TimeRange: gap.TimeRange, Reason: string(gap.State), Track: gap.Track}
 }
 
@@ -94,7 +95,7 @@ type replayWriter struct{ *bufio.Writer }
 
 func (w replayWriter) writeItem(item recording.Item) error {
 	if item.Gap != nil {
-		return w.writeJSON(replaystream.TypeGap, describeGap(recording.Gap{Interval: *item.Gap, Track: item.GapTrack}))
+		return w.writeJSON(replaystream.TypeGap, describeGap(footage.Gap{Interval: *item.Gap, Track: item.GapTrack}))
 	}
 	_, _ = w.Write(item.Frame.AppendHeader(replaystream.AppendHeader(w.AvailableBuffer(), replaystream.TypeFrame, item.Frame.EncodedSize())))
 	_, err := w.Write(item.Frame.Payload)

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/upload"
 )
 
@@ -37,8 +37,8 @@ func newDroppedFetchCounter(registerer prometheus.Registerer) prometheus.Counter
 }
 
 // mayBeOnCamera reports whether a request could make the camera fill gap sooner.
-func (s *Server) mayBeOnCamera(camera media.CameraID, gap recording.Interval) bool {
-	if gap.State != recording.StateNotUploaded && gap.State != recording.StateLowRate {
+func (s *Server) mayBeOnCamera(camera media.CameraID, gap footage.Interval) bool {
+	if gap.State != footage.StateNotUploaded && gap.State != footage.StateLowRate {
 		return false
 	}
 	age := s.getClusterTime().Sub(gap.Start)
@@ -46,7 +46,7 @@ func (s *Server) mayBeOnCamera(camera media.CameraID, gap recording.Interval) bo
 }
 
 // fetchReplayedFootage requests the start of what a replay of period lacks from gap on. It reports whether gap needed that.
-func (c *call) fetchReplayedFootage(camera media.CameraID, period media.TimeRange, gap recording.Interval) bool {
+func (c *call) fetchReplayedFootage(camera media.CameraID, period media.TimeRange, gap footage.Interval) bool {
 	if !c.server.mayBeOnCamera(camera, gap) {
 		return false
 	}
@@ -68,7 +68,7 @@ func (c *call) fetchExportedFootage(camera media.CameraID, period media.TimeRang
 	for _, gap := range gaps {
 		timeline = append(timeline, gap.Interval)
 	}
-	if timeline = slices.DeleteFunc(timeline, func(gap recording.Interval) bool { return !s.mayBeOnCamera(camera, gap) }); len(timeline) == 0 {
+	if timeline = slices.DeleteFunc(timeline, func(gap footage.Interval) bool { return !s.mayBeOnCamera(camera, gap) }); len(timeline) == 0 {
 		return
 	}
 	times := timeline[0].TimeRange

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 // The exhaustive linter does the same for Go code.
 func TestConsoleAndDocsNameEveryTrackAndTimelineState(t *testing.T) {
-	states := convertSlice(recording.ListStates(), func(state recording.State) string { return string(state) })
+	states := convertSlice(footage.ListStates(), func(state footage.State) string { return string(state) })
 	for _, table := range []struct {
 		path, entryFormat string
 		names             []string

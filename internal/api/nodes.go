@@ -13,7 +13,7 @@ import (
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 )
 
 const portProbeTimeout = time.Second
@@ -72,7 +72,7 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 
 // checkNodeRemoval refuses a removal that loses a copy unless isForced is set, and one that may lose footage or events unless it is confirmed.
 func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool) (auditSuffix string, err error) {
-	return c.applyPolicyChange(func(isConfirmed bool) (deletion recording.Deletion, err error) {
+	return c.applyPolicyChange(func(isConfirmed bool) (deletion retention.Deletion, err error) {
 		if isForced {
 			deletion, err = s.Recording.CheckNodeRemoval(c.ctx, node.ID, true)
 		} else if status := s.Recording.CheckEvacuation(c.ctx, node.ID); status.IsEvacuationStuck {

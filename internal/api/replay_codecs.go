@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 const (
@@ -73,5 +74,5 @@ func (w *videoWithholder) flushGap(track media.Track, end media.Timestamp) bool 
 	times := media.TimeRange{Start: max(w.withheld[track].Start, w.period.Start), End: min(w.withheld[track].End, end, w.period.End)}
 	w.withheld[track] = media.TimeRange{}
 	return times.Start >= times.End ||
-		w.yield(recording.Item{Gap: &recording.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)
+		w.yield(recording.Item{Gap: &footage.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)
 }

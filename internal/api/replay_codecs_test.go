@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 func TestReplayHasGapsInPlaceOfVideoThatTheClientCannotDecode(t *testing.T) {
@@ -20,7 +21,7 @@ func TestReplayHasGapsInPlaceOfVideoThatTheClientCannotDecode(t *testing.T) {
 			case 100, 101:
 				item.Frame.Flags = 0
 			case 150:
-				item = recording.Item{Gap: &recording.Interval{TimeRange: media.TimeRange{Start: getTime(150), End: getTime(151)}, State: recording.StateLost}}
+				item = recording.Item{Gap: &footage.Interval{TimeRange: media.TimeRange{Start: getTime(150), End: getTime(151)}, State: footage.StateLost}}
 			}
 			if !yield(item, nil) {
 				return

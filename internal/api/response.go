@@ -14,7 +14,7 @@ import (
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/ownership"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 // fileTimeLayout is a UTC time that every file system accepts in a name.
@@ -32,15 +32,15 @@ var statusByCode = map[apierror.Code]int{
 }
 
 var codeByCause = map[error]apierror.Code{
-	control.ErrConflict:          apierror.Conflict,
-	control.ErrUnknownNode:       apierror.NotFound,
-	control.ErrTooFewNodes:       apierror.Conflict,
-	control.ErrNotDraining:       apierror.Conflict,
-	ownership.ErrUnknownCamera:   apierror.Conflict,
-	ownership.ErrUnknownSpool:    apierror.NotFound,
-	ownership.ErrRevoked:         apierror.Conflict,
-	recording.ErrInvalidArgument: apierror.Invalid,
-	recording.ErrNotFound:        apierror.NotFound,
+	control.ErrConflict:        apierror.Conflict,
+	control.ErrUnknownNode:     apierror.NotFound,
+	control.ErrTooFewNodes:     apierror.Conflict,
+	control.ErrNotDraining:     apierror.Conflict,
+	ownership.ErrUnknownCamera: apierror.Conflict,
+	ownership.ErrUnknownSpool:  apierror.NotFound,
+	ownership.ErrRevoked:       apierror.Conflict,
+	footage.ErrInvalidArgument: apierror.Invalid,
+	footage.ErrNotFound:        apierror.NotFound,
 }
 
 var (
@@ -59,7 +59,7 @@ func classifyError(err error) *apierror.Error {
 	}
 	for cause, code := range codeByCause {
 		if errors.Is(err, cause) {
-			return apierror.Errorf(code, "%s", strings.Replace(err.Error(), recording.ErrInvalidArgument.Error()+": ", "", 1))
+			return apierror.Errorf(code, "%s", strings.Replace(err.Error(), footage.ErrInvalidArgument.Error()+": ", "", 1))
 		}
 	}
 	switch {

@@ -13,7 +13,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/textmatch"
 	"example.com/fieldcam/internal/timetext"
 )
@@ -32,12 +32,12 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	if err != nil {
 		return noContent{}, err
 	}
-	rule := recording.RetentionRule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
+	rule := retention.Rule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
 	detail := "never delete footage"
 	if rule.Period > 0 {
 		detail = fmt.Sprintf("delete footage after %.4g days (%d s)", rule.Period.Hours()/24, request.RetentionSeconds)
 	}
-	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (retention.Deletion, error) {
 		return s.Recording.SetRetention(c.ctx, rule, isConfirmed)
 	})
 	return c.auditSuccess(err, "retention.set", &fleet.Camera{Group: name}, detail+suffix)
@@ -48,14 +48,14 @@ func (s *Server) confirmRetention(c *call) (noContent, error) {
 		return noContent{}, err
 	}
 	pause := s.Recording.Status().DeletionPause
-	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (retention.Deletion, error) {
 		return s.Recording.ResumeDeletion(c.ctx, isConfirmed)
 	})
 	return c.auditSuccess(err, "retention.confirm", nil, strings.TrimSuffix(pause, ".")+suffix)
 }
 
 // listVisibleCameras returns those cameras of hold that are in the caller's groups.
-func (c *call) listVisibleCameras(hold recording.Hold) []*fleet.Camera {
+func (c *call) listVisibleCameras(hold retention.Hold) []*fleet.Camera {
 	isHidden := func(camera *fleet.Camera) bool { return !c.principal.CoversGroup(camera.Group) }
 	return slices.DeleteFunc(convertSlice(hold.Cameras, c.server.getHeldCamera), isHidden)
 }
@@ -95,7 +95,7 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 		_, err := c.findCameras(request.Cameras)
 		return err
 	})
-	hold, err := s.Recording.AddHold(ctx, recording.Hold{
+	hold, err := s.Recording.AddHold(ctx, retention.Hold{
 		CaseNumber: request.CaseNumber, Cameras: convertSlice(cameras, getCameraID), TimeRange: request.TimeRange,
 		Note: request.Note, CreatedBy: c.principal.Name,
 	})
@@ -117,7 +117,7 @@ func (s *Server) releaseHold(c *call) (noContent, error) {
 		return noContent{}, err
 	}
 	id, holds := c.request.PathValue("hold"), s.Recording.ListHolds()
-	index := slices.IndexFunc(holds, func(hold recording.Hold) bool { return hold.ID == id })
+	index := slices.IndexFunc(holds, func(hold retention.Hold) bool { return hold.ID == id })
 	if index < 0 || len(c.listVisibleCameras(holds[index])) == 0 {
 		return noContent{}, apierror.Errorf(apierror.NotFound, "hold %q does not exist or is outside your camera groups", id)
 	}
@@ -125,7 +125,7 @@ func (s *Server) releaseHold(c *call) (noContent, error) {
 		return noContent{}, apierror.Errorf(apierror.Forbidden,
 			"hold %q also covers cameras outside your groups; only a supervisor of all its cameras can release it", id)
 	}
-	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (retention.Deletion, error) {
 		return s.Recording.ReleaseHold(c.ctx, id, isConfirmed)
 	})
 	if err != nil {
@@ -135,7 +135,7 @@ func (s *Server) releaseHold(c *call) (noContent, error) {
 	return noContent{}, nil
 }
 
-func (s *Server) auditHold(c *call, action string, hold recording.Hold, suffix string) {
+func (s *Server) auditHold(c *call, action string, hold retention.Hold, suffix string) {
 	detail := fmt.Sprintf("hold %s, case %s, %s", hold.ID, hold.CaseNumber, formatPeriod(hold.TimeRange)) + suffix
 	for _, id := range hold.Cameras {
 		c.auditChange(action, s.getHeldCamera(id), detail)
@@ -165,7 +165,7 @@ func (c *call) addFormerNames(holds []client.Hold) []client.Hold {
 }
 
 // describeHold returns the caller's part of hold.
-func (c *call) describeHold(hold recording.Hold) client.Hold {
+func (c *call) describeHold(hold retention.Hold) client.Hold {
 	cameras := c.listVisibleCameras(hold)
 	var expiredBefore media.Timestamp
 	for _, camera := range cameras {

@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -22,10 +24,10 @@ type nodeKnowledge struct {
 	Mesh
 	peers        []mesh.PeerState
 	health       mesh.Health
-	storage      recording.Status
+	storage      repair.Status
 	hasQuorum    bool
 	clockOffsets map[mesh.NodeID]time.Duration
-	rules        []recording.RetentionRule
+	rules        []retention.Rule
 }
 
 func (s *nodeKnowledge) Self() mesh.Member                { return mesh.Member{Node: 1} }
@@ -49,7 +51,7 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 		"15 days of disk": {func(s *nodeKnowledge) { s.storage.DaysLeft = new(15.0) }, nil},
 		"retention ends the growth in time": {func(s *nodeKnowledge) {
 			s.storage.DaysLeft = new(4.0)
-			s.rules = []recording.RetentionRule{{Group: "patrol", Period: 72 * time.Hour}}
+			s.rules = []retention.Rule{{Group: "patrol", Period: 72 * time.Hour}}
 		}, nil},
 		"degraded node":       {func(s *nodeKnowledge) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
 		"wrong clock":         {func(s *nodeKnowledge) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
@@ -60,10 +62,10 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 		"local disk full":     {func(s *nodeKnowledge) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
 		"state disk failed":   {func(s *nodeKnowledge) { s.peers[0].Health.StateDiskFailed = true }, kinds{client.AlarmDiskFault}},
 		"one of two disks stalled": {func(s *nodeKnowledge) {
-			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Stalled: true}}}}
+			s.storage.Nodes = []repair.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Stalled: true}}}}
 		}, kinds{client.AlarmDiskFault}},
 		"one of two disks failed": {func(s *nodeKnowledge) {
-			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Failed: true}}}}
+			s.storage.Nodes = []repair.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Failed: true}}}}
 		}, kinds{client.AlarmDiskFault}},
 		"one writable node": {func(s *nodeKnowledge) {
 			s.health.DiskFull, s.peers[1].Health.DiskStalled = true, true
@@ -95,23 +97,23 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 	nodes := []client.NodeStatus{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}
 	const stalled, unusable = "Uploads to the archive have stalled on: b.", "The archive cannot be used by: b."
 	for _, test := range []struct {
-		change                func(*recording.ArchiveStatus)
+		change                func(*driver.Status)
 		kind                  client.AlarmKind
 		viewerMessage, detail string
 	}{
-		{change: func(s *recording.ArchiveStatus) { s.LagSeconds, s.Nodes[1].UploadError = 1e6, "timeout" }},
-		{func(s *recording.ArchiveStatus) { s.Nodes[1].Stalled, s.Nodes[1].UploadError = true, "timeout" },
+		{change: func(s *driver.Status) { s.LagSeconds, s.Nodes[1].UploadError = 1e6, "timeout" }},
+		{func(s *driver.Status) { s.Nodes[1].Stalled, s.Nodes[1].UploadError = true, "timeout" },
 			client.AlarmArchiveStalled, stalled, "On b: timeout."},
-		{func(s *recording.ArchiveStatus) { s.Nodes[1].Error = "no bucket" }, client.AlarmArchiveError, unusable, "On b: no bucket."},
-		{func(s *recording.ArchiveStatus) { s.Nodes[1].Configured = false }, client.AlarmArchiveError, unusable, "no archive section"},
-		{func(s *recording.ArchiveStatus) { s.MissingObjectCount = 2 },
+		{func(s *driver.Status) { s.Nodes[1].Error = "no bucket" }, client.AlarmArchiveError, unusable, "On b: no bucket."},
+		{func(s *driver.Status) { s.Nodes[1].Configured = false }, client.AlarmArchiveError, unusable, "no archive section"},
+		{func(s *driver.Status) { s.MissingObjectCount = 2 },
 			client.AlarmArchiveMissing, "", "The archive has 2 missing or damaged objects."},
-		{func(s *recording.ArchiveStatus) { s.ComparisonOverdue = true }, client.AlarmArchiveComparisonOverdue, "", "overdue"},
-		{func(s *recording.ArchiveStatus) { s.KeyInBackup = false }, client.AlarmArchiveNoBackup, "", "fieldcam cluster backup"},
-		{func(s *recording.ArchiveStatus) { s.AwaitsTakeOver = true }, client.AlarmArchiveTakeOver, "", "fieldcam archive take-over"},
+		{func(s *driver.Status) { s.ComparisonOverdue = true }, client.AlarmArchiveComparisonOverdue, "", "overdue"},
+		{func(s *driver.Status) { s.KeyInBackup = false }, client.AlarmArchiveNoBackup, "", "fieldcam cluster backup"},
+		{func(s *driver.Status) { s.AwaitsTakeOver = true }, client.AlarmArchiveTakeOver, "", "fieldcam archive take-over"},
 	} {
-		status := &recording.ArchiveStatus{KeyInBackup: true,
-			Nodes: []recording.ArchiveNodeStatus{{Node: 1, Configured: true}, {Node: 2, Configured: true}}}
+		status := &driver.Status{KeyInBackup: true,
+			Nodes: []driver.NodeStatus{{Node: 1, Configured: true}, {Node: 2, Configured: true}}}
 		test.change(status)
 		var viewerAlarms, administratorAlarms, expected alarmList
 		viewerAlarms.addArchiveFaults(status, nodes, false)

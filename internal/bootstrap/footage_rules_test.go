@@ -9,7 +9,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 )
 
 func encodeEntry[T any](key string, value T) control.Entry {
@@ -17,10 +17,10 @@ func encodeEntry[T any](key string, value T) control.Entry {
 }
 
 func TestMergeRulesRecognizeTheRecordsThatKeepFootage(t *testing.T) {
-	hold := encodeEntry("recording/holds/a", recording.Hold{Cameras: []media.CameraID{7}})
+	hold := encodeEntry("recording/holds/a", retention.Hold{Cameras: []media.CameraID{7}})
 	camera := encodeEntry("fleet/cameras/7", fleet.Camera{ID: 7})
-	shortRule := encodeEntry("recording/retention/patrol", recording.RetentionRule{Period: time.Minute})
-	longRule := encodeEntry(shortRule.Key, recording.RetentionRule{Period: time.Hour})
+	shortRule := encodeEntry("recording/retention/patrol", retention.Rule{Period: time.Minute})
+	longRule := encodeEntry(shortRule.Key, retention.Rule{Period: time.Hour})
 	for name, test := range map[string]struct {
 		before, after control.Entry
 		expected      bool

@@ -9,13 +9,13 @@ import (
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/fleet"
-	"example.com/fieldcam/internal/recording"
 )
 
-func (n *node) buildArchive() (recording.ArchiveConfig, error) {
+func (n *node) buildArchive() (driver.Settings, error) {
 	settings := n.settings.Archive
 	archiveConfig := archive.Config{
 		Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Self: n.mesh.Self().Node, Store: n.store, Logger: n.logger,
@@ -27,17 +27,17 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	if settings.Endpoint != "" && !n.settings.VoterOnly {
 		opened, err := openBucket(settings)
 		if err != nil {
-			return recording.ArchiveConfig{}, err
+			return driver.Settings{}, err
 		}
 		n.addCleanup(opened.Close)
 		archiveConfig.Bucket, archiveConfig.CheckBucket = opened, opened.Check
 	}
 	archived := archive.New(archiveConfig)
 	n.addCleanup(archived.Close)
-	return recording.ArchiveConfig{
+	return driver.Settings{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
 		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras, MergeDrillCamera: fleet.MergeDrillCamera,
-		NewPlaceholderOp: fleet.NewPlaceholderOp, ReadOrigins: func() (recording.Origins, error) { return n.cluster.ReadOrigins() },
+		NewPlaceholderOp: fleet.NewPlaceholderOp, ReadOrigins: func() (driver.Origins, error) { return n.cluster.ReadOrigins() },
 		IsDrill: n.cluster.IsDrill,
 	}, nil
 }

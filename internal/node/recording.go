@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -80,12 +81,12 @@ func (n *node) buildRecording() (err error) {
 	return nil
 }
 
-func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
+func (n *node) findCamera(id media.CameraID) (footage.Camera, bool) {
 	camera := n.fleet.GetCamera(id)
 	if camera == nil {
-		return recording.Camera{}, false
+		return footage.Camera{}, false
 	}
-	registration := recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
+	registration := footage.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
 	if record, hasRecord := n.ownership.Lookup(id); hasRecord {
 		registration.Record, registration.HasUnusedKey = record, record.EnrolledSpool == 0
 		registration.SharedKeyEnd = max(record.GetSharedKeyEnd(), n.devices.GetSharedKeyEnd(id, record.RotatedAt))
@@ -93,7 +94,7 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	return registration, true
 }
 
-func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {
+func (n *node) getBacklog(ctx context.Context, camera media.CameraID) footage.Backlog {
 	status, _ := n.directory.Status(ctx, camera)
 	return convertBacklog(&status)
 }
@@ -102,8 +103,8 @@ func isDeferring(status *ingest.CameraStatus) bool {
 	return status.Agent.Upload != nil && status.Agent.Upload.Deferral != 0
 }
 
-func (n *node) listWaitingBacklogs(ctx context.Context) iter.Seq2[media.CameraID, recording.Backlog] {
-	return func(yield func(media.CameraID, recording.Backlog) bool) {
+func (n *node) listWaitingBacklogs(ctx context.Context) iter.Seq2[media.CameraID, footage.Backlog] {
+	return func(yield func(media.CameraID, footage.Backlog) bool) {
 		for _, camera := range n.fleet.ListCameras() {
 			status, exists := n.directory.Status(ctx, camera.ID)
 			if exists && (!status.Connected || isDeferring(&status)) && !yield(camera.ID, convertBacklog(&status)) {
@@ -127,11 +128,11 @@ func (n *node) newDeferredFixReader() func() []recording.Fix {
 	}
 }
 
-func convertBacklog(status *ingest.CameraStatus) recording.Backlog {
+func convertBacklog(status *ingest.CameraStatus) footage.Backlog {
 	if status.Provisional {
-		return recording.Backlog{} // The report says nothing about the enrolled device.
+		return footage.Backlog{} // The report says nothing about the enrolled device.
 	}
-	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending, LastContact: status.LastContact}
+	backlog := footage.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending, LastContact: status.LastContact}
 	backlog.Bytes, backlog.HasSourceEnded = int64(status.Agent.BacklogBytes), status.Agent.HasSourceEnded
 	if status.Agent.Details != nil {
 		backlog.IdleSince = backlog.ReportedAt.Add(-time.Duration(status.Agent.CaptureAgeSeconds) * time.Second)

@@ -7,7 +7,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/upload"
 )
 
@@ -24,8 +24,8 @@ func (n *node) buildUpload() error {
 		Logger:     n.logger,
 	})
 	n.addCleanup(n.upload.Close)
-	n.addCleanup(recording.WatchHolds(store, n.upload.ApplyHold))
-	n.addCleanup(recording.WatchRetention(store, n.upload.ApplyRetention))
+	n.addCleanup(retention.WatchHolds(store, n.upload.ApplyHold))
+	n.addCleanup(retention.WatchRetention(store, n.upload.ApplyRetention))
 	n.addCleanup(store.Watch(fleet.CameraKeyPrefix, func(update control.Update) {
 		for _, entry := range update.Entries {
 			id, _ := strconv.ParseUint(strings.TrimPrefix(entry.Key, fleet.CameraKeyPrefix), 10, 32)

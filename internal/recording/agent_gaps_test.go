@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 // makeDiskReadOnly fails the writes of later runs while *isReadOnly is true.
@@ -35,7 +36,7 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 	for name, test := range map[string]struct {
 		// act follows 5 s of connected capture and leaves a run open.
 		act      func(d *modelDevice, isReadOnly *bool)
-		expected []State
+		expected []footage.State
 	}{
 		"offline run on a read-only disk": {func(d *modelDevice, isReadOnly *bool) {
 			d.stopAgent()
@@ -43,25 +44,25 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 			d.captureRun(time.Minute, 10*time.Second, false)
 			*isReadOnly = false
 			d.captureRun(time.Minute, 0, true)
-		}, []State{StateSaved, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved}},
 		"restart of all nodes": {func(d *modelDevice, _ *bool) {
 			d.owner.RestartNodes()
-		}, []State{StateSaved}},
+		}, []footage.State{footage.StateSaved}},
 		"quick restart of an offline agent": {func(d *modelDevice, _ *bool) {
 			d.stopAgent()
 			d.captureRun(time.Minute, 5*time.Second, false)
 			d.stopAgent()
 			d.captureRun(800*time.Millisecond, 0, true)
-		}, []State{StateSaved, StateUnknown, StateSaved, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved, footage.StateUnknown, footage.StateSaved}},
 		"short pause of the source": {func(d *modelDevice, _ *bool) {
 			d.runAgent(800*time.Millisecond, false)
-		}, []State{StateSaved, StateNeverCaptured, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateNeverCaptured, footage.StateSaved}},
 		"overflow of an offline run before a shutdown": {func(d *modelDevice, _ *bool) {
 			d.stopAgent()
 			d.captureRun(time.Minute, time.Minute, false)
 			d.stopAgent()
 			d.captureRun(time.Minute, 0, true)
-		}, []State{StateSaved, StateUnknown, StateSaved, StateLost, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved, footage.StateLost, footage.StateUnknown, footage.StateSaved}},
 		"pause of the source during an overflow": {func(d *modelDevice, _ *bool) {
 			d.isOnline = false
 			d.runAgent(time.Minute, true)
@@ -69,11 +70,11 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 			d.runAgent(5*time.Second, true)
 			d.stopAgent()
 			d.captureRun(time.Minute, 0, true)
-		}, []State{StateSaved, StateLost, StateUnknown, StateLost, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateLost, footage.StateUnknown, footage.StateLost, footage.StateUnknown, footage.StateSaved}},
 		"crash after the source has stopped": {func(d *modelDevice, _ *bool) {
 			d.runAgent(10*time.Second, false)
 			d.captureRun(time.Minute, 0, true)
-		}, []State{StateSaved, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved}},
 		"crash before the sequences are saved": {func(d *modelDevice, isReadOnly *bool) {
 			d.stopAgent()
 			d.captureRun(time.Minute, 5*time.Second, false)
@@ -81,7 +82,7 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 			d.runAgent(20*time.Second, true)
 			*isReadOnly = false
 			d.captureRun(time.Minute, 0, true)
-		}, []State{StateSaved, StateUnknown, StateSaved, StateUnknown, StateSaved}},
+		}, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved, footage.StateUnknown, footage.StateSaved}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, isReadOnly := newModel(t, 0), false
@@ -104,7 +105,7 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 			require.Equal(t, len(slices.DeleteFunc(m.frames, func(frame modelFrame) bool { return frame.stored == nil })), replayedCount)
 			timeline, err := service.Timeline(t.Context(), camera, times)
 			require.NoError(t, err)
-			var states []State
+			var states []footage.State
 			for _, interval := range timeline {
 				states = append(states, interval.State)
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/s3server/s3test"
@@ -43,7 +44,7 @@ func (d *discardingBucket) Stat(ctx context.Context, key string) (int64, error) 
 // and eight emulated disks. It reports the time from capture to archived for two periods. Late in the third it stops
 // a node, and gives the others the load of 4,000 cameras on seven nodes. It takes about 30 minutes.
 func BenchmarkArchiveOnSpinningDisks(b *testing.B) {
-	const period = DefaultObjectDuration
+	const period = driver.DefaultObjectDuration
 	const nodeCount, diskCount, cameraCount, remainingCameraCount = 3, 8, 1500, 2 * 4000 / 7
 	objectStore := &discardingBucket{Bucket: s3test.OpenBucket(b, s3test.Start(b).Options)}
 	c := startCluster(b, nodeCount, Config{}, func(config *store.Config) {
@@ -55,13 +56,13 @@ func BenchmarkArchiveOnSpinningDisks(b *testing.B) {
 		}
 	})
 	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	c.config.InventoryInterval, c.config.RetentionInterval, c.config.Archive = 0, 0, ArchiveConfig{ObjectDuration: period}
+	c.config.InventoryInterval, c.config.RetentionInterval, c.config.Archive = 0, 0, driver.Settings{ObjectDuration: period}
 	for index, node := range c.nodes {
 		c.stopNode(index)
 		node.bucket = objectStore
 		c.restartNode(index, node.storeConfig.FS)
 	}
-	c.waitForArchive(func(*ArchiveStatus) bool { return c.nodes[1].archive.GetStatus().HasIndex })
+	c.waitForArchive(func(*driver.Status) bool { return c.nodes[1].config.Archive.Archive.GetStatus().HasIndex })
 
 	var isNodeLost atomic.Bool
 	var refusedCount atomic.Int64
@@ -117,7 +118,7 @@ func (c *testCluster) measureArchiveLags(cameraCount int, length time.Duration, 
 	}
 	for start := time.Now(); len(pending) > 0; time.Sleep(time.Second) {
 		require.Less(c.t, time.Since(start), 3*length, "%d cameras are not archived: %+v", len(pending), c.nodes[1].Status().Archive)
-		archived, err := c.nodes[1].archive.ListInventory(pending)
+		archived, err := c.nodes[1].config.Archive.Archive.ListInventory(pending)
 		require.NoError(c.t, err)
 		for camera, spans := range archived.Spans {
 			remaining := pending[camera]

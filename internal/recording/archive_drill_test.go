@@ -7,6 +7,8 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -14,23 +16,23 @@ import (
 const drillKey = "test/drill"
 
 func (c *testCluster) waitForPolicyExchange() {
-	c.waitUntil("the policy is exchanged", func() bool { return c.nodes[0].exchangePolicy(c.t.Context()) == nil })
+	c.waitUntil("the policy is exchanged", func() bool { return c.nodes[0].ExchangePolicy(c.t.Context()) == nil })
 }
 
 // startRestoredCluster returns one node that was restored with rule, and has exchanged policies with shared.
-func startRestoredCluster(t *testing.T, shared *buckettest.Memory, rule RetentionRule, ops ...control.Op) *testCluster {
+func startRestoredCluster(t *testing.T, shared *buckettest.Memory, rule retention.Rule, ops ...control.Op) *testCluster {
 	c := startCluster(t, 1, Config{})
-	c.commitOps(append(ops, control.RestoreSchema.PutOp("", control.Restore{}), ruleSchema.PutOp(rule.Group, rule))...)
+	c.commitOps(append(ops, control.RestoreSchema.PutOp("", control.Restore{}), retention.RuleSchema.PutOp(rule.Group, rule))...)
 	c.enableArchive(shared, 0)
-	c.waitUntil("the generations are inherited", func() bool { return c.nodes[0].archive.GetStatus().AwaitsTakeOver })
+	c.waitUntil("the generations are inherited", func() bool { return c.nodes[0].config.Archive.Archive.GetStatus().AwaitsTakeOver })
 	c.waitForPolicyExchange()
 	return c
 }
 
 // startDeclaredDrill returns a cluster with archived footage and its drill. Both keep the group "even" for 200 years.
 func startDeclaredDrill(t *testing.T, shared *buckettest.Memory) (original, drill *testCluster) {
-	original, rule := startCluster(t, 2, Config{}, disableCommitTimer), RetentionRule{"even", 200 * 365 * day}
-	original.commitOps(ruleSchema.PutOp(rule.Group, rule))
+	original, rule := startCluster(t, 2, Config{}, disableCommitTimer), retention.Rule{Group: "even", Period: 200 * 365 * day}
+	original.commitOps(retention.RuleSchema.PutOp(rule.Group, rule))
 	original.storeFrames(storetest.NewStream(1).Frames(0, 50), 0, 1)
 	original.enableArchive(shared, 0, 1)
 	original.evictAll()
@@ -43,8 +45,8 @@ func TestDeclaredDrillChangesNoRuleOfALaterRestore(t *testing.T) {
 	shared := &buckettest.Memory{}
 	original, drill := startDeclaredDrill(t, shared)
 	drill.stopNode(0)
-	expected := []RetentionRule{{"even", 100 * 365 * day}, {"odd", 100 * 365 * day}}
-	original.commitOps(ruleSchema.PutOp("even", expected[0]), ruleSchema.PutOp("odd", expected[1]))
+	expected := []retention.Rule{{Group: "even", Period: 100 * 365 * day}, {Group: "odd", Period: 100 * 365 * day}}
+	original.commitOps(retention.RuleSchema.PutOp("even", expected[0]), retention.RuleSchema.PutOp("odd", expected[1]))
 	original.waitForPolicyExchange()
 	original.stopNode(0)
 	original.stopNode(1)
@@ -56,6 +58,6 @@ func TestDeclaredDrillChangesNoRuleOfALaterRestore(t *testing.T) {
 func TestDeclaredDrillCannotTakeOverTheArchive(t *testing.T) {
 	t.Parallel()
 	_, drill := startDeclaredDrill(t, &buckettest.Memory{})
-	require.ErrorIs(t, drill.nodes[0].TakeOverArchive(t.Context()), ErrInvalidArgument)
-	require.True(t, drill.nodes[0].archive.GetStatus().AwaitsTakeOver)
+	require.ErrorIs(t, drill.nodes[0].TakeOverArchive(t.Context()), footage.ErrInvalidArgument)
+	require.True(t, drill.nodes[0].config.Archive.Archive.GetStatus().AwaitsTakeOver)
 }

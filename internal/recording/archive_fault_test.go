@@ -14,8 +14,12 @@ import (
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -53,7 +57,7 @@ func (b interceptedBucket) Stat(ctx context.Context, key string) (int64, error) 
 	return b.Bucket.Stat(ctx, key)
 }
 
-func listFailingNodes(status *ArchiveStatus) (ids []uint16) {
+func listFailingNodes(status *driver.Status) (ids []uint16) {
 	for _, node := range status.Nodes {
 		if node.Error != "" {
 			ids = append(ids, node.Node)
@@ -78,7 +82,7 @@ func TestFootageThatReusesArchivedSequencesKeepsTwoCopiesAndBothReplay(t *testin
 		frames, _ := c.collectReplay(2, test.stream.Times(0, test.end))
 		require.Equal(t, test.stream.Frames(0, test.end), frames)
 	}
-	require.Equal(t, []State{StateUnavailable, StateSaved}, c.listStates(2, media.TimeRange{Start: earlier.Start, End: later.Time(29)}))
+	require.Equal(t, []footage.State{footage.StateUnavailable, footage.StateSaved}, c.listStates(2, media.TimeRange{Start: earlier.Start, End: later.Time(29)}))
 }
 
 func TestUnreadablePartlyExpiredObjectAffectsNoOther(t *testing.T) {
@@ -96,14 +100,14 @@ func TestUnreadablePartlyExpiredObjectAffectsNoOther(t *testing.T) {
 	keys := shared.ListKeys("/objects/")
 	c.storeFrames(stream.Frames(50, 100), 0, 1)
 	c.evictAll()
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(30, 200)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(30, 200)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-	c.waitUntil("the first frames are hidden", func() bool { return c.listStates(0, stream.Times(0, 99))[0] == StateExpired })
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
+	c.waitUntil("the first frames are hidden", func() bool { return c.listStates(0, stream.Times(0, 99))[0] == footage.StateExpired })
 	failingKeys.Store(&keys)
 	frames, _ := c.collectReplay(0, stream.Times(50, 100))
 	require.Equal(t, stream.Frames(50, 100), frames)
-	require.Equal(t, []State{StateUnavailable, StateSaved}, c.listStates(0, stream.Times(30, 99)))
+	require.Equal(t, []footage.State{footage.StateUnavailable, footage.StateSaved}, c.listStates(0, stream.Times(30, 99)))
 }
 
 func TestNodeThatCannotWriteKeepsItsAlarmAndAnotherMaintainsTheArchive(t *testing.T) {
@@ -119,15 +123,15 @@ func TestNodeThatCannotWriteKeepsItsAlarmAndAnotherMaintainsTheArchive(t *testin
 		return nil
 	}}, 0)
 	c.waitUntil("the first node is the maintainer", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.latest.Load().findArchiveMaintainer() != 1 }) ||
-			c.nodes[0].archive.GetStatus().WriteError != ""
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.GetView().FindMaintainer() != 1 }) ||
+			c.nodes[0].config.Archive.Archive.GetStatus().WriteError != ""
 	})
 	policyKeys := shared.ListKeys("/policies/")
-	require.NoError(t, c.nodes[1].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[1].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.waitUntil("the rule is in the bucket, and the objects are deleted", func() bool {
 		return len(shared.ListKeys("/objects/")) == 0 && !slices.Equal(policyKeys, shared.ListKeys("/policies/"))
 	})
-	c.waitForArchive(func(status *ArchiveStatus) bool { return slices.Equal(listFailingNodes(status), []uint16{1}) })
+	c.waitForArchive(func(status *driver.Status) bool { return slices.Equal(listFailingNodes(status), []uint16{1}) })
 }
 
 func TestFailingMaintenanceIsAnErrorOfTheNode(t *testing.T) {
@@ -140,7 +144,7 @@ func TestFailingMaintenanceIsAnErrorOfTheNode(t *testing.T) {
 		}
 		return nil
 	}}, 0, 1)
-	c.waitForArchive(func(status *ArchiveStatus) bool {
+	c.waitForArchive(func(status *driver.Status) bool {
 		return strings.Contains(status.Nodes[0].Error, "exchange holds and rules")
 	})
 }
@@ -152,22 +156,22 @@ func TestNodeWithAnEarlierCopyOfTheBucketStopsNoUploadAndReadsThroughTheOthers(t
 	c.enableArchive(shared, 0, 1, 2)
 	c.evictAll()
 	c.enableArchive(shared.Clone(), 2)
-	c.waitForArchive(func(status *ArchiveStatus) bool { return len(status.Nodes) == 3 })
+	c.waitForArchive(func(status *driver.Status) bool { return len(status.Nodes) == 3 })
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 20), 1, 2)
-	c.waitForArchive(func(status *ArchiveStatus) bool {
+	c.waitForArchive(func(status *driver.Status) bool {
 		return isAllArchived(status) && slices.Equal(listFailingNodes(status), []uint16{3})
 	})
 	require.Zero(t, c.nodes[0].Status().Archive.MissingObjectCount)
-	summary, err := c.nodes[2].fetchArchiveSummary(t.Context(), c.nodes[2].getArchiveRevision(), coverageQuery{Camera: 1, Times: allTimes})
+	summary, err := c.nodes[2].FetchSummary(t.Context(), c.nodes[2].GetRevision(), driver.CoverageQuery{Camera: 1, Times: footage.AllTimes})
 	require.NoError(t, err)
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 20)}, summary.Camera.Spans.ListSequences())
 }
 
 func TestStoreThatIsTooSlowForAReplayIsAnErrorAndUnavailable(t *testing.T) {
 	t.Parallel()
-	const latency = diskQueryTimeout/3 + time.Second
-	require.Less(t, 3*archive.MaxRequestLatency, diskQueryTimeout)
+	const latency = peercall.DiskQueryTimeout/3 + time.Second
+	require.Less(t, 3*archive.MaxRequestLatency, peercall.DiskQueryTimeout)
 	c, stream := startCluster(t, 2, Config{}), storetest.NewStream(1)
 	var isSlow atomic.Bool
 	c.storeFrames(stream.Frames(0, 20), 0, 1)
@@ -182,8 +186,8 @@ func TestStoreThatIsTooSlowForAReplayIsAnErrorAndUnavailable(t *testing.T) {
 	}}, 0, 1)
 	c.evictAll()
 	isSlow.Store(true)
-	c.waitForArchive(func(status *ArchiveStatus) bool { return len(listFailingNodes(status)) == 2 })
-	require.Equal(t, []State{StateUnavailable}, c.listStates(0, stream.Times(0, 19)))
+	c.waitForArchive(func(status *driver.Status) bool { return len(listFailingNodes(status)) == 2 })
+	require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(0, stream.Times(0, 19)))
 }
 
 func TestArchivedFootageHasACameraAfterTheLossOfThePolicy(t *testing.T) {
@@ -193,7 +197,7 @@ func TestArchivedFootageHasACameraAfterTheLossOfThePolicy(t *testing.T) {
 	original.storeFrames(stream.Frames(0, 50), 0, 1)
 	original.enableArchive(shared, 0, 1)
 	original.evictAll()
-	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
+	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].ExchangePolicy(t.Context()) == nil })
 	original.stopNode(0)
 	original.stopNode(1)
 	for _, key := range shared.ListKeys("/policies/") {

@@ -24,7 +24,7 @@ func TestChangedInstallationIsRegisteredWhileTheBucketIsDown(t *testing.T) {
 	changeInstallation(1, "second-host")
 	shared.IsDown.Store(true)
 	for _, node := range c.nodes {
-		c.waitUntil("the probe fails", func() bool { return !node.archive.GetStatus().IsReadable })
+		c.waitUntil("the probe fails", func() bool { return !node.config.Archive.Archive.GetStatus().IsReadable })
 	}
 	changeInstallation(0, "third-host")
 }

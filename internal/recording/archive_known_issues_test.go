@@ -11,6 +11,8 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -19,13 +21,13 @@ func TestKnownIssueExpiredPartOfAnObjectStaysExpiredUnderALongerPeriod(t *testin
 	c.storeFrames(stream.Frames(0, 150), 0, 1)
 	c.enableArchive(&buckettest.Memory{}, 0, 1)
 	c.evictAll()
-	node, expected := c.nodes[0], []State{StateExpired, StateSaved, StateExpired}
-	_, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(47, 85)})
+	node, expected := c.nodes[0], []footage.State{footage.StateExpired, footage.StateSaved, footage.StateExpired}
+	_, err := node.AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(47, 85)})
 	require.NoError(t, err)
-	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, node.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.waitUntil("the expired footage is hidden", func() bool { return slices.Equal(expected, c.listStates(0, stream.Times(0, 149))) })
-	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"odd", 100 * 365 * day}))
-	c.waitUntil("deletion applies the longer period", func() bool { return node.getHiddenExpiry(1).Before < stream.Start })
+	require.NoError(t, node.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: 100 * 365 * day}))
+	c.waitUntil("deletion applies the longer period", func() bool { return node.GetHiddenExpiry(1).Before < stream.Start })
 	require.Equal(t, expected, c.listStates(0, stream.Times(0, 149)))
 }
 

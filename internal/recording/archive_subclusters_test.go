@@ -10,8 +10,12 @@ import (
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -31,7 +35,7 @@ func startDividedArchive(t *testing.T) (dividedCluster, *buckettest.Memory) {
 }
 
 func (c *testCluster) listIndexedCameras(index int) []media.CameraID {
-	cameras, _ := c.nodes[index].archive.ListCameras() // An index that is being built has none.
+	cameras, _ := c.nodes[index].config.Archive.Archive.ListCameras() // An index that is being built has none.
 	return slices.Sorted(slices.Values(cameras))
 }
 
@@ -60,20 +64,20 @@ func TestOneSubclusterIndexesAndDeletesTheObjectsOfEachCamera(t *testing.T) {
 	countObjects := func() int64 { return int64(len(shared.ListKeys("/objects/"))) }
 
 	require.NoError(t, c.nodes[0].CompareArchive(t.Context()))
-	requestedAt := c.nodes[0].getClusterTime()
-	c.waitForArchive(func(status *ArchiveStatus) bool { return status.ComparedAt > requestedAt.Add(-time.Second) })
+	requestedAt := c.nodes[0].GetClusterTime()
+	c.waitForArchive(func(status *driver.Status) bool { return status.ComparedAt > requestedAt.Add(-time.Second) })
 	require.Equal(t, []media.CameraID{2}, c.listIndexedCameras(0), "a comparison adopts no object of another subcluster")
-	require.Equal(t, countObjects(), MergeStatuses(c.nodes[0].Status(), c.nodes[2].Status()).Archive.ObjectCount)
+	require.Equal(t, countObjects(), repair.MergeStatuses(c.nodes[0].Status(), c.nodes[2].Status()).Archive.ObjectCount)
 
-	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, true)
+	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}, true)
 	require.NoError(t, err)
 	require.Equal(t, 2, deletion.CameraCount)
 	require.InDelta(t, 15, deletion.VideoSeconds, 1)
 	c.waitUntil("the objects are deleted and purged", func() bool {
-		return len(c.listIndexedCameras(2)) == 0 && !c.nodes[2].archive.HasUnfinishedDeletions()
+		return len(c.listIndexedCameras(2)) == 0 && !c.nodes[2].config.Archive.Archive.HasUnfinishedDeletions()
 	})
 	require.Equal(t, c.nodes[0].Status().Archive.ObjectCount, countObjects())
-	require.Equal(t, []State{StateExpired}, c.listStates(0, storetest.NewStream(1).Times(0, 90)))
+	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(0, storetest.NewStream(1).Times(0, 90)))
 }
 
 func TestLowestSubclusterIndexesTheObjectsOfOneThatIsGone(t *testing.T) {
@@ -83,8 +87,8 @@ func TestLowestSubclusterIndexesTheObjectsOfOneThatIsGone(t *testing.T) {
 	for id := range control.NodeID(2) {
 		c.control.PutNode(control.NodeInfo{ID: 3 + id, Subcluster: 1, PredatesRestore: true}) // They may still follow, so no index is discarded.
 	}
-	c.waitUntil("the subcluster is down", func() bool { return c.nodes[0].isSubclusterDown(1) })
-	require.Equal(t, []State{StateUnavailable}, c.listStates(0, storetest.NewStream(1).Times(0, 90)))
+	c.waitUntil("the subcluster is down", func() bool { return c.nodes[0].peers.IsSubclusterDown(1) })
+	require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(0, storetest.NewStream(1).Times(0, 90)))
 	c.commitOps(control.NodeSchema.DeleteOp("3"), control.NodeSchema.DeleteOp("4"))
 	for index := range 2 {
 		c.waitUntil("the index is rebuilt", func() bool { return len(c.listIndexedCameras(index)) == 3 })
@@ -130,23 +134,23 @@ func TestNewHostsOfOneSubclusterAreNoClone(t *testing.T) {
 			c.restartNode(index, node.storeConfig.FS)
 			present[node.self] = node.installation
 		}
-		c.waitUntil("the hosts are registered", func() bool { return c.nodes[0].archive.HasInstallations(present) })
+		c.waitUntil("the hosts are registered", func() bool { return c.nodes[0].config.Archive.Archive.HasInstallations(present) })
 	}
 	c.config.Archive.ObjectDuration = time.Second
 	startOnNewHosts(0, 1, 2, 3)
 	startOnNewHosts(2, 3)
-	require.False(t, c.nodes[0].hasUnconfirmedRestore.Load())
+	require.False(t, c.nodes[0].HasUnconfirmedRestore())
 	startOnNewHosts(0, 1, 2, 3)
-	require.True(t, c.nodes[0].hasUnconfirmedRestore.Load())
+	require.True(t, c.nodes[0].HasUnconfirmedRestore())
 }
 
 func TestComparisonWithAnArchiveFollowsChanges(t *testing.T) {
 	t.Parallel()
 	c, _ := startDividedArchive(t)
 	c.waitUntil("rounds compare no camera", func() bool {
-		before := c.nodes[0].metrics.comparedCameras.Load()
+		before := c.nodes[0].CountComparedCameras()
 		c.waitForRepair()
 		c.waitForRepair()
-		return c.nodes[0].metrics.comparedCameras.Load() == before
+		return c.nodes[0].CountComparedCameras() == before
 	})
 }

@@ -19,22 +19,26 @@ import (
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
 // configureArchive returns the configuration for node.bucket, and the function that releases it.
-func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
+func (node *testNode) configureArchive(config Config) (driver.Settings, func()) {
 	opened := archive.New(archive.Config{
 		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
 		Control: config.Control, Self: config.Mesh.Self().Node, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger, Installation: node.installation,
 		AdvanceCounters: func(context.Context, time.Duration) error { return nil },
 	})
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
-	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }
+	config.Archive.ReadOrigins = func() (driver.Origins, error) { return unrestoredOrigins{}, nil }
 	config.Archive.IsDrill = func() bool { return len(control.ListEntries(config.Control, drillKey)) > 0 }
 	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
 	config.Archive.NewPlaceholderOp = func(id media.CameraID, _ media.Timestamp) control.Op {
@@ -46,7 +50,8 @@ func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 // unrestoredOrigins describes a control state with one lineage.
 type unrestoredOrigins struct{}
 
-func (unrestoredOrigins) HasTombstone(string) bool                  { return false }
+func (unrestoredOrigins) HasTombstone(string) bool { return false }
+
 func (unrestoredOrigins) FindOrigin(control.Entry) control.Revision { return 0 }
 
 func (unrestoredOrigins) NewOriginOps([]control.Op, map[string]control.Revision) []control.Op {
@@ -55,10 +60,10 @@ func (unrestoredOrigins) NewOriginOps([]control.Op, map[string]control.Revision)
 
 // enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.
 func (c *testCluster) enableArchive(shared bucket.Bucket, indexes ...int) {
-	c.config.Archive = ArchiveConfig{ObjectDuration: cmp.Or(c.config.Archive.ObjectDuration, time.Second), LocalRetention: time.Nanosecond}
+	c.config.Archive = driver.Settings{ObjectDuration: cmp.Or(c.config.Archive.ObjectDuration, time.Second), LocalRetention: time.Nanosecond}
 	if len(indexes) < len(c.nodes) {
 		// Repair copies at once what a stopped node has never listed, and a node without the bucket would keep that copy.
-		c.waitForStatus(func(Status) bool { return true })
+		c.waitForStatus(func(repair.Status) bool { return true })
 	}
 	for _, index := range indexes {
 		c.stopNode(index)
@@ -72,14 +77,14 @@ func (c *testCluster) commitOps(ops ...control.Op) {
 	require.NoError(c.t, err)
 }
 
-func (c *testCluster) waitForArchive(condition func(*ArchiveStatus) bool) {
+func (c *testCluster) waitForArchive(condition func(*driver.Status) bool) {
 	c.t.Helper()
-	c.waitForStatus(func(status Status) bool {
+	c.waitForStatus(func(status repair.Status) bool {
 		return status.RepairComplete && status.Archive != nil && condition(status.Archive)
 	})
 }
 
-func isAllArchived(status *ArchiveStatus) bool {
+func isAllArchived(status *driver.Status) bool {
 	return status.PendingBytes == 0 && status.ObjectCount > 0
 }
 
@@ -148,8 +153,8 @@ func TestAnswersAreTheSameAfterEviction(t *testing.T) {
 	stream := c.storeVariedFootage()
 	c.waitForRepair()
 	expected := c.collectAnswers(0, stream)
-	expectedDeletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	expectedDeletion, err := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "even", Period: time.Hour}, false)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 
 	c.enableArchive(shared, 0, 1)
 	c.waitForArchive(isAllArchived)
@@ -160,7 +165,7 @@ func TestAnswersAreTheSameAfterEviction(t *testing.T) {
 
 	// The third node lacks the setting, and the second rebuilds its index.
 	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	c.waitForArchive(func(status *ArchiveStatus) bool { return status.KeyInBackup })
+	c.waitForArchive(func(status *driver.Status) bool { return status.KeyInBackup })
 	for _, index := range []int{1, 2} {
 		c.stopNode(index)
 		c.restartNode(index, vfs.NewMem())
@@ -170,8 +175,8 @@ func TestAnswersAreTheSameAfterEviction(t *testing.T) {
 		for query, answer := range c.collectAnswers(index, stream) {
 			require.Equal(t, expected[query], answer, "%s on node %d", query, index)
 		}
-		deletion, err := node.Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
-		require.ErrorIs(t, err, ErrUnconfirmed)
+		deletion, err := node.Service.SetRetention(t.Context(), retention.Rule{Group: "even", Period: time.Hour}, false)
+		require.ErrorIs(t, err, retention.ErrUnconfirmed)
 		require.Equal(t, expectedDeletion, deletion)
 		require.Zero(t, node.Status().UnavailableBytes)
 	}
@@ -217,7 +222,7 @@ func TestOnlyEvictedFootageIsUnavailableAfterTheSettingIsRemoved(t *testing.T) {
 		fixes, err := node.ListFixes(t.Context(), 1, stream.Times(50, 100))
 		require.NoError(t, err)
 		require.Len(t, fixes, 5)
-		require.Equal(t, []State{StateUnavailable, StateSaved, StateNotUploaded}, c.listStates(index, stream.Times(0, 200)))
+		require.Equal(t, []footage.State{footage.StateUnavailable, footage.StateSaved, footage.StateNotUploaded}, c.listStates(index, stream.Times(0, 200)))
 	}
 	require.Equal(t, [2]int{2, 2}, c.countCopies(stream, 50, 100))
 }
@@ -227,7 +232,7 @@ func TestAnswersAreCompleteDuringEviction(t *testing.T) {
 	c, stream, random := startCluster(t, 3, Config{}), storetest.NewStream(1), rand.New(rand.NewPCG(3, 4))
 	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
 	c.enableArchive(&buckettest.Memory{}, 0, 1)
-	c.waitUntil("the archive has started", func() bool { return c.nodes[0].archive.GetStatus().HasIndex })
+	c.waitUntil("the archive has started", func() bool { return c.nodes[0].config.Archive.Archive.GetStatus().HasIndex })
 	c.waitForRepair()
 	const frameCount = 200
 	// Segments end within GOPs.
@@ -254,27 +259,29 @@ func TestAnswersAreCompleteDuringEviction(t *testing.T) {
 func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing.T) {
 	t.Parallel()
 	shared, stream := &buckettest.Memory{}, storetest.NewStream(1)
-	getBacklog := func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: stream.Start.Add(day)} }
+	getBacklog := func(context.Context, media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: stream.Start.Add(day)}
+	}
 	c := startCluster(t, 2, Config{GetBacklog: getBacklog}, disableCommitTimer)
 	stream.PayloadSize = 20_000
 	c.storeFrames(stream.Frames(0, 100), 0, 1)
 	c.enableArchive(shared, 0, 1)
 	c.evictAll()
-	hasStates := func(expected ...State) func() bool {
+	hasStates := func(expected ...footage.State) func() bool {
 		return func() bool { return slices.Equal(expected, c.listStates(0, stream.Times(0, 99))) }
 	}
 
 	shared.IsDown.Store(true)
-	c.waitUntil("the footage is unavailable", hasStates(StateUnavailable))
+	c.waitUntil("the footage is unavailable", hasStates(footage.StateUnavailable))
 	_, err := c.nodes[0].ListFixes(t.Context(), 1, stream.Times(0, 100))
 	require.Equal(t, UnreadablePositionsError{1}, err)
 	c.storeFrames(storetest.NewStream(2).Frames(0, 10), 0, 1)
 	sightings, err := c.nodes[0].FindCameras(t.Context(), Area{East: 5, North: 5}, stream.Times(0, 100))
 	require.Equal(t, UnreadablePositionsError{1}, err)
 	require.Len(t, sightings, 1)
-	c.waitForArchive(func(status *ArchiveStatus) bool { return status.Nodes[0].Stalled && status.Nodes[0].Error != "" })
+	c.waitForArchive(func(status *driver.Status) bool { return status.Nodes[0].Stalled && status.Nodes[0].Error != "" })
 	shared.IsDown.Store(false)
-	c.waitUntil("the footage is saved", hasStates(StateSaved))
+	c.waitUntil("the footage is saved", hasStates(footage.StateSaved))
 
 	for _, key := range shared.ListKeys("/objects/1/") {
 		data, err := shared.Get(t.Context(), key, 0, bucket.ToEnd)
@@ -282,16 +289,16 @@ func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing
 		data[len(data)*55/100] ^= 1
 		require.NoError(t, shared.Put(t.Context(), key, bytes.NewReader(data)))
 	}
-	c.waitUntil("sampling finds the damage", hasStates(StateSaved, StateLost, StateSaved))
+	c.waitUntil("sampling finds the damage", hasStates(footage.StateSaved, footage.StateLost, footage.StateSaved))
 	frames, _ := c.collectReplay(1, stream.Times(0, 100))
 	require.Equal(t, slices.Concat(stream.Frames(0, 50), stream.Frames(60, 100)), frames)
 
 	for _, key := range shared.ListKeys("/objects/1/") {
 		require.NoError(t, shared.Delete(t.Context(), key))
 	}
-	c.waitUntil("all footage is lost", hasStates(StateLost))
+	c.waitUntil("all footage is lost", hasStates(footage.StateLost))
 	require.Equal(t, PositionsLost, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(0, 99)))
-	c.waitForArchive(func(status *ArchiveStatus) bool { return status.MissingObjectCount > 0 })
+	c.waitForArchive(func(status *driver.Status) bool { return status.MissingObjectCount > 0 })
 }
 
 func TestRetentionHidesExpiredPartsOfHeldObjectsAndDeletesTheOthers(t *testing.T) {
@@ -300,11 +307,11 @@ func TestRetentionHidesExpiredPartsOfHeldObjectsAndDeletesTheOthers(t *testing.T
 	c.storeFrames(slices.Concat(held.Frames(0, 150), storetest.NewStream(2).Frames(0, 50), storetest.NewStream(3).Frames(0, 50)), 0, 1)
 	c.enableArchive(shared, 0, 1)
 	c.evictAll()
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(47, 85)})
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(47, 85)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[1].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[1].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.waitUntil("the expired footage is deleted or hidden", func() bool {
-		return len(shared.ListKeys("/objects/3/")) == 0 && slices.Equal([]State{StateExpired, StateSaved, StateExpired}, c.listStates(1, held.Times(0, 150)))
+		return len(shared.ListKeys("/objects/3/")) == 0 && slices.Equal([]footage.State{footage.StateExpired, footage.StateSaved, footage.StateExpired}, c.listStates(1, held.Times(0, 150)))
 	})
 	frames, _ := c.collectReplay(1, held.Times(0, 150))
 	require.Equal(t, held.Frames(40, 90), frames)
@@ -315,7 +322,7 @@ func TestRetentionHidesExpiredPartsOfHeldObjectsAndDeletesTheOthers(t *testing.T
 
 	require.NoError(t, c.nodes[0].ReleaseHold(t.Context(), hold.ID))
 	c.waitUntil("the released footage is deleted", func() bool { return len(shared.ListKeys("/objects/1/")) == 0 })
-	require.Equal(t, []State{StateExpired}, c.listStates(0, held.Times(0, 150)))
+	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(0, held.Times(0, 150)))
 	require.NotEmpty(t, shared.ListKeys("/objects/2/"))
 }
 
@@ -327,11 +334,11 @@ func TestReleaseOfAHoldOnArchivedEstimatesNeedsConfirmation(t *testing.T) {
 	c.storeFrames([]media.Frame{frame}, 0, 1)
 	c.enableArchive(&buckettest.Memory{}, 0, 1)
 	c.evictAll()
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	_, err = c.nodes[0].Service.ReleaseHold(t.Context(), hold.ID, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 }
 
 func TestChangeOfHoldsOrRulesFailsTheConditionsOfADeletion(t *testing.T) {
@@ -339,13 +346,13 @@ func TestChangeOfHoldsOrRulesFailsTheConditionsOfADeletion(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	node := c.nodes[0]
 	for _, change := range []func() error{
-		func() error { return node.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}) },
+		func() error { return node.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}) },
 		func() error {
-			_, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{End: 1}})
+			_, err := node.AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{End: 1}})
 			return err
 		},
 	} {
-		_, conditions, err := node.loadConditionalPolicy(t.Context())
+		_, conditions, err := node.LoadConditionalPolicy(t.Context())
 		require.NoError(t, err)
 		c.commitOps(conditions...)
 		require.NoError(t, change())
@@ -369,7 +376,7 @@ func (b *slowUploads) Put(ctx context.Context, key string, content io.Reader) er
 
 func TestUploadsThatKeepFallingBehindRaiseAnAlarm(t *testing.T) {
 	t.Parallel()
-	c, shared, stream := startCluster(t, 2, Config{Archive: ArchiveConfig{ObjectDuration: 200 * time.Millisecond}}), &slowUploads{}, storetest.NewStream(1)
+	c, shared, stream := startCluster(t, 2, Config{Archive: driver.Settings{ObjectDuration: 200 * time.Millisecond}}), &slowUploads{}, storetest.NewStream(1)
 	shared.delay.Store(int64(250 * time.Millisecond))
 	c.enableArchive(shared, 0, 1)
 	frameCount := 0
@@ -380,12 +387,12 @@ func TestUploadsThatKeepFallingBehindRaiseAnAlarm(t *testing.T) {
 			node.config.Store.CloseSegments()
 		}
 		status := c.nodes[0].Status().Archive
-		return status != nil && slices.ContainsFunc(status.Nodes, func(node ArchiveNodeStatus) bool {
+		return status != nil && slices.ContainsFunc(status.Nodes, func(node driver.NodeStatus) bool {
 			return node.Stalled && strings.Contains(node.UploadError, "slower")
 		})
 	})
 	shared.delay.Store(0)
-	c.waitForArchive(func(status *ArchiveStatus) bool { return !status.Nodes[0].Stalled && !status.Nodes[1].Stalled })
+	c.waitForArchive(func(status *driver.Status) bool { return !status.Nodes[0].Stalled && !status.Nodes[1].Stalled })
 }
 
 func TestVoterOnlyNodeKeepsNoArchiveIndex(t *testing.T) {
@@ -396,9 +403,9 @@ func TestVoterOnlyNodeKeepsNoArchiveIndex(t *testing.T) {
 	c.enableArchive(nil, 2)
 	c.enableArchive(&buckettest.Memory{}, 0, 1)
 	c.evictAll()
-	require.Equal(t, []State{StateSaved}, c.listStates(2, stream.Times(0, 19)))
-	require.Zero(t, c.nodes[2].archive.GetStatus().ObjectCount)
-	require.ErrorIs(t, c.nodes[2].TakeOverArchive(t.Context()), ErrUnavailable, "a client tries another node")
+	require.Equal(t, []footage.State{footage.StateSaved}, c.listStates(2, stream.Times(0, 19)))
+	require.Zero(t, c.nodes[2].config.Archive.Archive.GetStatus().ObjectCount)
+	require.ErrorIs(t, c.nodes[2].TakeOverArchive(t.Context()), footage.ErrUnavailable, "a client tries another node")
 }
 
 func TestTakeOverIsRefusedWithoutARestore(t *testing.T) {
@@ -408,7 +415,7 @@ func TestTakeOverIsRefusedWithoutARestore(t *testing.T) {
 	c.enableArchive(&buckettest.Memory{}, 0, 1)
 	c.evictAll()
 	err := c.nodes[0].TakeOverArchive(t.Context())
-	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.ErrorIs(t, err, footage.ErrInvalidArgument)
 	require.ErrorContains(t, err, "was not restored")
 }
 
@@ -419,8 +426,8 @@ func TestComparisonIsOverdueAfterTwoIntervals(t *testing.T) {
 		elapsed         time.Duration
 		expected        bool
 	}{{since, 2 * day, false}, {since, 2*day + time.Second, true}, {0, 3 * day, false}} {
-		reports := map[mesh.NodeID]archiveReport{1: {IsConfigured: true, Status: archive.Status{UncomparedSince: test.uncomparedSince}}}
-		require.Equal(t, test.expected, buildArchiveStatus(reports, redundancy{}, since.Add(test.elapsed)).ComparisonOverdue, "%+v", test)
+		reports := map[mesh.NodeID]driver.Report{1: {IsConfigured: true, Status: archive.Status{UncomparedSince: test.uncomparedSince}}}
+		require.Equal(t, test.expected, driver.BuildStatus(reports, 0, 0, since.Add(test.elapsed)).ComparisonOverdue, "%+v", test)
 	}
 }
 
@@ -433,7 +440,7 @@ func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
 		c.storeFrames(storetest.NewStream(1+camera).Frames(0, 20), 0, 1)
 	}
 	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.Nodes[0].Error != "" })
+	c.waitForArchive(func(status *driver.Status) bool { return isAllArchived(status) && status.Nodes[0].Error != "" })
 	c.waitUntil("the second node has evicted its copies", func() bool { return len(c.nodes[1].config.Store.Inventory(0)) == 0 })
 	require.Len(t, c.nodes[0].config.Store.Inventory(0), 8)
 	require.Zero(t, c.nodes[0].Status().Archive.MissingObjectCount)
@@ -442,14 +449,14 @@ func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
 func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testing.T) {
 	t.Parallel()
 	original, shared, held := startCluster(t, 2, Config{}, disableCommitTimer), &buckettest.Memory{}, storetest.NewStream(1)
-	hold, err := original.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(0, 50)})
+	hold, err := original.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(0, 50)})
 	require.NoError(t, err)
-	longRule := RetentionRule{"even", 100 * 365 * day}
-	original.commitOps(control.Put("cameras/3", []byte("added later")), ruleSchema.PutOp("even", longRule))
+	longRule := retention.Rule{Group: "even", Period: 100 * 365 * day}
+	original.commitOps(control.Put("cameras/3", []byte("added later")), retention.RuleSchema.PutOp("even", longRule))
 	original.storeFrames(slices.Concat(held.Frames(0, 50), storetest.NewStream(3).Frames(0, 50)), 0, 1)
 	original.enableArchive(shared, 0, 1)
 	original.evictAll()
-	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
+	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].ExchangePolicy(t.Context()) == nil })
 	original.stopNode(0)
 	original.stopNode(1)
 
@@ -457,25 +464,25 @@ func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testi
 	drill.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
 	drill.enableArchive(shared, 0)
 	drill.waitUntil("the drill has merged the policy", func() bool { return len(drill.nodes[0].ListRetention()) > 0 })
-	drill.commitOps(ruleSchema.PutOp("tested", RetentionRule{"tested", time.Hour}))
-	drill.waitUntil("its policy is in the bucket", func() bool { return drill.nodes[0].exchangePolicy(t.Context()) == nil })
+	drill.commitOps(retention.RuleSchema.PutOp("tested", retention.Rule{Group: "tested", Period: time.Hour}))
+	drill.waitUntil("its policy is in the bucket", func() bool { return drill.nodes[0].ExchangePolicy(t.Context()) == nil })
 	drill.stopNode(0)
 
 	// The backup is older than the archive, the hold and the present rules.
 	c := startCluster(t, 2, Config{})
 	c.commitOps(control.RestoreSchema.PutOp("", control.Restore{}),
-		ruleSchema.PutOp("even", RetentionRule{"even", time.Hour}), ruleSchema.PutOp("odd", RetentionRule{"odd", time.Hour}))
+		retention.RuleSchema.PutOp("even", retention.Rule{Group: "even", Period: time.Hour}), retention.RuleSchema.PutOp("odd", retention.Rule{Group: "odd", Period: time.Hour}))
 	c.storeFrames(storetest.NewStream(5).Frames(0, 50), 0, 1)
 	c.enableArchive(shared, 0, 1)
 	c.evictAll()
 	c.waitUntil("the policy is merged", func() bool { return len(c.nodes[1].ListHolds()) > 0 })
-	require.Equal(t, []Hold{hold}, c.nodes[1].ListHolds())
-	require.Equal(t, []RetentionRule{longRule}, c.nodes[1].ListRetention())
+	require.Equal(t, []retention.Hold{hold}, c.nodes[1].ListHolds())
+	require.Equal(t, []retention.Rule{longRule}, c.nodes[1].ListRetention())
 	require.Len(t, control.ListEntries(c.control, "cameras/"), 1)
 	frames, _ := c.collectReplay(1, held.Times(0, 50))
 	require.Equal(t, held.Frames(0, 50), frames)
 
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	_, err = c.nodes[0].Service.ResumeDeletion(t.Context(), true)
 	require.NoError(t, err)
 	c.waitUntil("the cluster's own footage is deleted", func() bool { return len(shared.ListKeys("/objects/5/")) == 0 })

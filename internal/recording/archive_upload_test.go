@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -43,7 +45,7 @@ func (b *pausedUploads) Put(ctx context.Context, key string, content io.Reader) 
 func TestSingleCopiesOfALostNodePreemptOtherUploads(t *testing.T) {
 	t.Parallel()
 	const replicatedCount, singleCount = 40, 2
-	c := startCluster(t, 4, Config{RepairDelay: time.Second, Archive: ArchiveConfig{ObjectDuration: 2 * waitTimeout}})
+	c := startCluster(t, 4, Config{RepairDelay: time.Second, Archive: driver.Settings{ObjectDuration: 2 * waitTimeout}})
 	shared := &pausedUploads{cameras: make(chan int, 1000), resumed: make(chan struct{})}
 	storeCamera := func(camera media.CameraID, indexes ...int) {
 		c.storeFrames(storetest.NewStream(camera).Frames(0, 20), indexes...)
@@ -60,9 +62,9 @@ func TestSingleCopiesOfALostNodePreemptOtherUploads(t *testing.T) {
 		c.control.PutNode(control.NodeInfo{ID: id, Name: fmt.Sprint("node", id-1), Draining: true})
 	}
 	c.stopNode(0)
-	c.waitUntil("the node is lost", func() bool { return c.nodes[1].latest.Load().countLostNodes(0) == 1 })
+	c.waitUntil("the node is lost", func() bool { return c.nodes[1].GetView().CountLostNodes(0) == 1 })
 	close(shared.resumed)
-	c.waitForStatus(func(status Status) bool { return status.Archive != nil && isAllArchived(status.Archive) })
+	c.waitForStatus(func(status repair.Status) bool { return status.Archive != nil && isAllArchived(status.Archive) })
 
 	var cameras []int
 	for range len(shared.cameras) {

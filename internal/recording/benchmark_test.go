@@ -2,7 +2,6 @@ package recording
 
 import (
 	"cmp"
-	"fmt"
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"slices"
@@ -62,31 +61,6 @@ func BenchmarkExportHour(b *testing.B) {
 			require.InEpsilon(b, length.Seconds()*storetest.FullRateFramesPerSecond*storetest.FullRateFrameBytes, output.writtenBytes, 0.01)
 			b.SetBytes(output.writtenBytes)
 			b.ReportMetric(float64(output.peakBytes-baseline.peakBytes)/(1<<20), "peak-heap-MiB")
-		})
-	}
-}
-
-// BenchmarkCompareInventories is one round for 4,000 cameras on 8 nodes. Each agent restart adds a span.
-func BenchmarkCompareInventories(b *testing.B) {
-	for _, spanCount := range []int{1, 20} {
-		b.Run(fmt.Sprint(spanCount, "spans"), func(b *testing.B) {
-			var nodes []*nodeState
-			for id := range control.NodeID(8) {
-				inventory := store.Inventory{}
-				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, current: inventory,
-					previous: inventory})
-			}
-			for camera := range media.CameraID(4000) {
-				var spans store.SpanSet
-				for stream := storetest.NewStream(camera); len(spans) < spanCount; stream.Incarnation++ {
-					spans = spans.Add(collectSpans(stream.Frames(0, 1))...)
-				}
-				nodes[camera%8].current[camera], nodes[(camera+1)%8].current[camera] = spans, spans
-			}
-			for b.Loop() {
-				keepAll := func(media.CameraID) store.Expiry { return store.Expiry{} }
-				require.Zero(b, compareInventories(nodes, archiveState{}, 1, catalog{}, keepAll, new(Service).removeDeleted).underReplicatedBytes)
-			}
 		})
 	}
 }

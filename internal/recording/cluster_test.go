@@ -21,6 +21,8 @@ import (
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -65,7 +67,9 @@ func startNodes(t testing.TB, state *controltest.Store, infos []control.NodeInfo
 	config.RetentionInterval = cmp.Or(config.RetentionInterval, 50*time.Millisecond)
 	config.ExportKey, config.Logger = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), slog.New(slog.DiscardHandler)
 	if config.FindCamera == nil {
-		config.FindCamera = func(id media.CameraID) (Camera, bool) { return Camera{Group: []string{"even", "odd"}[id%2]}, true }
+		config.FindCamera = func(id media.CameraID) (footage.Camera, bool) {
+			return footage.Camera{Group: []string{"even", "odd"}[id%2]}, true
+		}
 	}
 	c := &testCluster{t: t, config: config, meshes: meshtest.NewWithNodes(t, infos), control: state}
 	for _, info := range infos {
@@ -144,11 +148,11 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 
 // waitForStatus waits until every running node has compared the frames stored so far and has a status
 // that meets condition.
-func (c *testCluster) waitForStatus(condition func(Status) bool) {
+func (c *testCluster) waitForStatus(condition func(repair.Status) bool) {
 	c.t.Helper()
 	for _, node := range c.nodes {
 		if node.stop != nil {
-			start := node.getClusterTime()
+			start := node.GetClusterTime()
 			c.waitUntil("the status meets its condition", func() bool {
 				status := node.Status()
 				return status.CheckedAt > start && condition(status)
@@ -159,7 +163,7 @@ func (c *testCluster) waitForStatus(condition func(Status) bool) {
 
 func (c *testCluster) waitForRepair() {
 	c.t.Helper()
-	c.waitForStatus(func(status Status) bool { return status.RepairComplete })
+	c.waitForStatus(func(status repair.Status) bool { return status.RepairComplete })
 }
 
 // countCopies returns the least and the greatest number of running nodes that have one of the frames
@@ -183,7 +187,7 @@ func (c *testCluster) countCopies(stream storetest.Stream, start, end int) [2]in
 }
 
 // collectReplay replays camera 1 through the node at index.
-func (c *testCluster) collectReplay(index int, times media.TimeRange, series ...media.Series) (frames []media.Frame, gaps []Interval) {
+func (c *testCluster) collectReplay(index int, times media.TimeRange, series ...media.Series) (frames []media.Frame, gaps []footage.Interval) {
 	c.t.Helper()
 	for item, err := range c.nodes[index].Replay(c.t.Context(), 1, times, series...) {
 		require.NoError(c.t, err)
@@ -197,7 +201,7 @@ func (c *testCluster) collectReplay(index int, times media.TimeRange, series ...
 }
 
 // listStates returns the timeline of camera 1 from the node at index.
-func (c *testCluster) listStates(index int, times media.TimeRange) (states []State) {
+func (c *testCluster) listStates(index int, times media.TimeRange) (states []footage.State) {
 	timeline, err := c.nodes[index].Timeline(c.t.Context(), 1, times)
 	require.NoError(c.t, err)
 	for _, interval := range timeline {
@@ -208,3 +212,5 @@ func (c *testCluster) listStates(index int, times media.TimeRange) (states []Sta
 
 // disableCommitTimer makes each storeFrames call one commit.
 func disableCommitTimer(config *store.Config) { config.CommitInterval = time.Hour }
+
+const day = 24 * time.Hour

@@ -7,6 +7,8 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -26,9 +28,9 @@ type coveragePart struct {
 // fetchCoveragePart asks every storage node of this subcluster for its frames of camera.
 func (s *Service) fetchCoveragePart(ctx context.Context, camera media.CameraID) (coveragePart, error) {
 	// The view must be older than the responses, so that it has no frame that is too new for them.
-	view, nodes := s.latest.Load(), s.listStorageNodes()
-	responses := s.endpoints.summary.callNodes(ctx, listNodeIDs(nodes), camera)
-	part := coveragePart{ByNode: map[mesh.NodeID]store.SpanSet{}, DeletedBefore: view.catalog.ExpiredBefore[camera], ObservedAt: view.catalog.ObservedAt}
+	view, nodes := s.GetView(), s.ListStorageNodes()
+	responses := s.endpoints.summary.CallNodes(ctx, peercall.ListNodeIDs(nodes), camera)
+	part := coveragePart{ByNode: map[mesh.NodeID]store.SpanSet{}, DeletedBefore: view.Catalog.ExpiredBefore[camera], ObservedAt: view.Catalog.ObservedAt}
 	areAllCaughtUp, hasUnreadableDisk := true, false
 	for node, response := range responses {
 		if len(response.Summary.Spans) > 0 {
@@ -39,35 +41,35 @@ func (s *Service) fetchCoveragePart(ctx context.Context, camera media.CameraID) 
 		part.DeletedBefore = max(part.DeletedBefore, response.Summary.ExpiredBefore)
 		part.ArchiveRevision = max(part.ArchiveRevision, response.ArchiveRevision)
 		info, _ := s.nodes.Get(node)
-		areAllCaughtUp, hasUnreadableDisk = areAllCaughtUp && (response.IsCaughtUp || s.hasNeverRecorded(info)), hasUnreadableDisk || response.HasUnreadableDisk
+		areAllCaughtUp, hasUnreadableDisk = areAllCaughtUp && (response.IsCaughtUp || s.HasNeverRecorded(info)), hasUnreadableDisk || response.HasUnreadableDisk
 	}
 	// The archive itself says which of its frames are missing.
-	part.Missing = slices.Clone(part.Unreadable).Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
-	absent := findAbsence(s, view, nodes, responses)
-	part.IsComplete = absent.isTolerable(areAllCaughtUp) && (!absent.isOneDomain || s.wasSpread(camera, &part, view, absent))
-	part.IsExhaustive, part.HasAllNodes = len(absent.nodes) == 0 && !hasUnreadableDisk, len(responses) == len(nodes)
-	part.IsTransient, part.IsPartitioned = absent.isTransient, !part.IsComplete && (absent.isMajority() || absent.isTransient)
+	part.Missing = slices.Clone(part.Unreadable).Add(view.Catalog.Readable[camera]...).Add(view.Catalog.Missing[camera]...).Remove(view.Archived[camera]...)
+	absent := repair.FindAbsence(s.repairService, view, nodes, responses)
+	part.IsComplete = absent.IsTolerable(areAllCaughtUp) && (!absent.IsOneDomain || s.wasSpread(camera, &part, view, absent))
+	part.IsExhaustive, part.HasAllNodes = len(absent.Nodes) == 0 && !hasUnreadableDisk, len(responses) == len(nodes)
+	part.IsTransient, part.IsPartitioned = absent.IsTransient, !part.IsComplete && (absent.IsMajority() || absent.IsTransient)
 	return part, nil
 }
 
 // wasSpread reports whether no acknowledged frame of camera is known to have had all its copies in the absent domain. If some
 // had, so may those that followed them after the last inventories.
-func (s *Service) wasSpread(camera media.CameraID, part *coveragePart, view *clusterView, absent absence) bool {
-	missing := slices.Clone(part.Missing).Remove(view.catalog.Lost[camera]...)
+func (s *Service) wasSpread(camera media.CameraID, part *coveragePart, view *repair.View, absent repair.Absence) bool {
+	missing := slices.Clone(part.Missing).Remove(view.Catalog.Lost[camera]...)
 	for _, spans := range part.ByNode {
 		missing = missing.Remove(spans...)
 	}
-	missing = s.buildDeletionFilter()(camera, missing, store.Expiry{Before: part.DeletedBefore}, part.ObservedAt)
+	missing = s.BuildDeletionFilter()(camera, missing, store.Expiry{Before: part.DeletedBefore}, part.ObservedAt)
 	isAcknowledged := func(span store.Span) bool { return span.Sequences.Start.Series().IsBackfilled() }
-	return !slices.ContainsFunc(missing, isAcknowledged) && !s.hasPairWithin(camera, absent.nodes)
+	return !slices.ContainsFunc(missing, isAcknowledged) && !s.HasPairWithin(camera, absent.Nodes)
 }
 
 func (c *coverage) addPart(part coveragePart) {
 	for node, spans := range part.ByNode {
-		c.byNode[node], c.readable = spans, c.readable.Add(spans...)
+		c.byNode[node], c.Readable = spans, c.Readable.Add(spans...)
 	}
-	c.missing, c.unreadable = c.missing.Add(part.Missing...), c.unreadable.Add(part.Unreadable...)
-	c.estimates, c.deletedBefore = append(c.estimates, part.Estimates...), max(c.deletedBefore, part.DeletedBefore)
-	c.isComplete, c.isExhaustive, c.hasAllNodes = c.isComplete && part.IsComplete, c.isExhaustive && part.IsExhaustive, c.hasAllNodes && part.HasAllNodes
+	c.Missing, c.Unreadable = c.Missing.Add(part.Missing...), c.Unreadable.Add(part.Unreadable...)
+	c.Estimates, c.DeletedBefore = append(c.Estimates, part.Estimates...), max(c.DeletedBefore, part.DeletedBefore)
+	c.IsComplete, c.IsExhaustive, c.hasAllNodes = c.IsComplete && part.IsComplete, c.IsExhaustive && part.IsExhaustive, c.hasAllNodes && part.HasAllNodes
 	c.isTransient, c.isPartitioned = c.isTransient || part.IsTransient, c.isPartitioned || part.IsPartitioned
 }

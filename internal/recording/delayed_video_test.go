@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/footage/footagetest"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -18,8 +20,8 @@ func TestPositionThatOvertakesDelayedVideoMakesNoGap(t *testing.T) {
 			frames[index].CaptureTime = stream.Time(index + 100)
 		}
 	}
-	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(frames)}
-	require.Equal(t, []Interval{{stream.Times(10, 190), StateSaved}}, c.buildTimeline(stream.Times(10, 190)))
+	c := footage.Evidence{IsComplete: true, IsExhaustive: true, Readable: footagetest.CollectSpans(frames)}
+	require.Equal(t, []footage.Interval{{TimeRange: stream.Times(10, 190), State: footage.StateSaved}}, c.BuildTimeline(stream.Times(10, 190)))
 }
 
 func TestReplayHasThePositionsThatOvertookItsKeyframe(t *testing.T) {

@@ -12,32 +12,34 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
 // virtualClock advances by a microsecond at each reading, and when a test says so.
 type virtualClock struct {
 	mutex   sync.Mutex
-	reading ClockReading
+	reading retention.ClockReading
 	// cluster, unless nil, runs while advanceTime lets time elapse. Otherwise its nodes are suspended.
 	cluster *testCluster
 	savedAt media.Instant
 }
 
 func newVirtualClock(start media.Timestamp) *virtualClock {
-	return &virtualClock{reading: ClockReading{ClusterTime: start}}
+	return &virtualClock{reading: retention.ClockReading{ClusterTime: start}}
 }
 
-func (c *virtualClock) readClocks() ClockReading {
+func (c *virtualClock) readClocks() retention.ClockReading {
 	return c.moveClocks(time.Microsecond, 0)
 }
 
 // advanceTime moves both clocks by elapsed, and cluster time by a further step.
 func (c *virtualClock) advanceTime(elapsed, step time.Duration) {
 	for c.cluster != nil && elapsed > 0 {
-		part := min(elapsed, 4*checkpointInterval)
+		part := min(elapsed, 4*retention.CheckpointInterval)
 		elapsed -= part
-		if now := c.moveClocks(part, 0).Instant; now.Sub(c.savedAt) >= 4*checkpointInterval {
+		if now := c.moveClocks(part, 0).Instant; now.Sub(c.savedAt) >= 4*retention.CheckpointInterval {
 			c.savedAt = now
 			c.cluster.saveCheckpoints()
 		}
@@ -48,23 +50,23 @@ func (c *virtualClock) advanceTime(elapsed, step time.Duration) {
 func (c *testCluster) saveCheckpoints() {
 	for _, node := range c.nodes {
 		if node.stop != nil {
-			_ = node.clock.saveCheckpoint(c.t.Context()) // It fails without a quorum.
+			_ = node.SaveCheckpoint(c.t.Context()) // It fails without a quorum.
 		}
 	}
 }
 
-func (c *virtualClock) moveClocks(elapsed, step time.Duration) ClockReading {
+func (c *virtualClock) moveClocks(elapsed, step time.Duration) retention.ClockReading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.reading = ClockReading{Instant: c.reading.Instant.Add(elapsed), ClusterTime: c.reading.ClusterTime.Add(elapsed + step)}
+	c.reading = retention.ClockReading{Instant: c.reading.Instant.Add(elapsed), ClusterTime: c.reading.ClusterTime.Add(elapsed + step)}
 	return c.reading
 }
 
-// deleteExpired completes a retention pass on every running node.
+// DeleteExpired completes a retention pass on every running node.
 func (c *testCluster) deleteExpired() {
 	for _, node := range c.nodes {
 		if node.stop != nil {
-			require.NoError(c.t, node.deleteExpired(c.t.Context()))
+			require.NoError(c.t, node.DeleteExpired(c.t.Context()))
 		}
 	}
 }
@@ -107,7 +109,7 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 		},
 		"outage that one node outlasts": func(c *testCluster, clock *virtualClock) {
 			c.control.SetQuorum(false)
-			require.Error(c.t, c.nodes[0].deleteExpired(c.t.Context()))
+			require.Error(c.t, c.nodes[0].DeleteExpired(c.t.Context()))
 			clock.advanceTime(2*time.Hour, 0)
 			c.control.SetQuorum(true)
 		},
@@ -119,7 +121,7 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 		},
 		"many small steps": func(c *testCluster, clock *virtualClock) {
 			for range 200 {
-				clock.advanceTime(time.Second, maxClockStep/2)
+				clock.advanceTime(time.Second, retention.MaxClockStep/2)
 				c.deleteExpired()
 			}
 		},
@@ -135,7 +137,7 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 			c := startCluster(t, 1, Config{ReadClocks: clock.readClocks})
 			clock.cluster = c
 			c.storeFrames(stream.Frames(0, 20), 0)
-			require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+			require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 			c.requireCopiesAfterDeletion(1, stream, 0, 20)
 			require.Empty(t, c.nodes[0].Status().DeletionPause)
 
@@ -174,7 +176,7 @@ func TestRestartWithoutARebootTellsAClockStepFromAnOutage(t *testing.T) {
 				return "first", time.Duration(clock.readClocks().Instant)
 			}})
 			c.storeFrames(stream.Frames(0, 20), 0)
-			require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", 5 * time.Minute}))
+			require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: 5 * time.Minute}))
 			c.deleteExpired()
 			c.stopNode(0)
 			clock.advanceTime(test.elapsed, test.step)
@@ -193,13 +195,13 @@ func TestFootageKeepsTheLongerPeriodAfterAGroupChange(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
 	clock := newVirtualClock(stream.Time(0).Add(2 * time.Hour))
-	moved := Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"long": stream.Time(100)}}
-	c := startCluster(t, 1, Config{ReadClocks: clock.readClocks, FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	moved := footage.Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"long": stream.Time(100)}}
+	c := startCluster(t, 1, Config{ReadClocks: clock.readClocks, FindCamera: func(media.CameraID) (footage.Camera, bool) { return moved, true }})
 	clock.cluster = c
 	c.storeFrames(stream.Frames(0, 200), 0)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"short", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "short", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 150, 200)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"long", 3 * time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "long", Period: 3 * time.Hour}))
 	c.requireCopiesAfterDeletion(1, stream, 0, 100)
 	clock.advanceTime(2*time.Hour, 0)
 	c.requireCopiesAfterDeletion(0, stream, 0, 200)
@@ -216,7 +218,7 @@ func TestEstimatedFootageExpiresByArrivalAndIsHeldByItsPossibleTimes(t *testing.
 	clock.cluster = c
 	c.storeFrames(trusted.Frames(100, 120), 0, 1)
 	c.storeFrames(markEstimated(misdated.Frames(0, 20)), 0, 1)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(2, misdated, 0, 20)
 
 	// Repair replaces both copies, and neither restarts the period nor forgets the bounds.
@@ -229,9 +231,9 @@ func TestEstimatedFootageExpiresByArrivalAndIsHeldByItsPossibleTimes(t *testing.
 	}
 	c.restartAll()
 	c.requireCopiesAfterDeletion(2, misdated, 0, 20)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "earlier", Cameras: []media.CameraID{1}, TimeRange: trusted.Times(100, 110)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "earlier", Cameras: []media.CameraID{1}, TimeRange: trusted.Times(100, 110)})
 	require.NoError(t, err)
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: trusted.Times(500, 510)})
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: trusted.Times(500, 510)})
 	require.NoError(t, err)
 	clock.advanceTime(11*time.Minute, 0)
 	c.requireCopiesAfterDeletion(2, misdated, 0, 20)

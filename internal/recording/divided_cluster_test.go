@@ -15,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
 )
@@ -32,8 +33,8 @@ type testRecords struct {
 	byCamera sync.Map
 }
 
-func (r *testRecords) findCamera(id media.CameraID) (Camera, bool) {
-	camera := Camera{Group: []string{"even", "odd"}[id%2]}
+func (r *testRecords) findCamera(id media.CameraID) (footage.Camera, bool) {
+	camera := footage.Camera{Group: []string{"even", "odd"}[id%2]}
 	if cached, exists := r.byCamera.Load(id); exists {
 		camera.Record = cached.(*record.Record)
 	}
@@ -111,7 +112,7 @@ func (c dividedCluster) editRecord(camera media.CameraID, edit func(*record.Reco
 // assignPair makes the nodes with the given indexes the members of camera.
 func (c dividedCluster) assignPair(camera media.CameraID, owner, replica int) {
 	c.editRecord(camera, func(r *record.Record) {
-		r.MoveToSubcluster(c.nodes[owner].getSubcluster())
+		r.MoveToSubcluster(c.nodes[owner].peers.GetSubcluster())
 		r.Configuration = record.Configuration{Epoch: r.Epoch + 1, Owner: c.nodes[owner].config.Mesh.Self(), Replica: c.nodes[replica].config.Mesh.Self()}
 	})
 }

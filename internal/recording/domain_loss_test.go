@@ -13,6 +13,9 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -20,8 +23,8 @@ import (
 // threeSites has two nodes in each site. The nodes with the indexes 4 and 5 are site c.
 const threeSites = "0av 0av 0bv 0bv 0cv 0cv"
 
-func reportEmptyBacklog(context.Context, media.CameraID) Backlog {
-	return Backlog{ReportedAt: media.NewTimestamp(time.Now())}
+func reportEmptyBacklog(context.Context, media.CameraID) footage.Backlog {
+	return footage.Backlog{ReportedAt: media.NewTimestamp(time.Now())}
 }
 
 func TestLossOfOneDomainHidesNothingWhoseCopiesWereSpread(t *testing.T) {
@@ -32,15 +35,15 @@ func TestLossOfOneDomainHidesNothingWhoseCopiesWereSpread(t *testing.T) {
 	c.waitForRepair()
 	requireCompleteAnswers := func() {
 		for _, index := range c.listRunningIndexes() {
-			require.Equal(t, []State{StateSaved, StateUnknown}, c.listStates(index, stream.Times(0, 100)))
+			require.Equal(t, []footage.State{footage.StateSaved, footage.StateUnknown}, c.listStates(index, stream.Times(0, 100)))
 			sightings, err := c.nodes[index].FindCameras(t.Context(), wholeWorld, stream.Times(0, 100))
 			require.NoError(t, err)
 			require.Len(t, sightings, 1)
 			require.Empty(t, c.nodes[index].FindPositionGap(t.Context(), 1, stream.Times(0, 100)))
 		}
-		c.waitForStatus(func(Status) bool { return true })
-		deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, false)
-		require.ErrorIs(t, err, ErrUnconfirmed)
+		c.waitForStatus(func(repair.Status) bool { return true })
+		deletion, err := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}, false)
+		require.ErrorIs(t, err, retention.ErrUnconfirmed)
 		require.Equal(t, 1, deletion.CameraCount)
 		require.False(t, deletion.IsIncomplete)
 	}
@@ -60,7 +63,7 @@ func TestLossOfOneDomainHidesNothingWhoseCopiesWereSpread(t *testing.T) {
 	}
 	c.waitForReachability()
 	c.waitUntil("the catalogs are compared", func() bool {
-		return !slices.ContainsFunc(c.nodes[:4], func(node *testNode) bool { return !node.latest.Load().knowsAllFootage() })
+		return !slices.ContainsFunc(c.nodes[:4], func(node *testNode) bool { return !node.GetView().KnowsAllFootage() })
 	})
 	requireCompleteAnswers()
 }
@@ -89,14 +92,14 @@ func TestGapsAreUnavailableIfTheAbsentNodesMayHaveAllCopies(t *testing.T) {
 			c.waitForRepair()
 			test.prepare(c)
 			c.stopNodes(test.stopped...)
-			c.waitUntil("the nodes are down", func() bool { return c.nodes[0].outages.isDown(c.nodes[test.stopped[1]].self) })
-			require.Equal(t, []State{StateSaved, StateUnavailable}, c.listStates(0, stream.Times(0, 100)))
+			c.waitUntil("the nodes are down", func() bool { return c.nodes[0].peers.IsDown(c.nodes[test.stopped[1]].self) })
+			require.Equal(t, []footage.State{footage.StateSaved, footage.StateUnavailable}, c.listStates(0, stream.Times(0, 100)))
 			gap := c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(0, 100))
 			_, err := c.nodes[0].FindCameras(t.Context(), wholeWorld, stream.Times(0, 100))
-			require.True(t, gap == PositionsUnavailable || errors.Is(err, ErrUnavailable), "gap %q, error %v", gap, err)
-			c.waitForStatus(func(status Status) bool { return status.RepairComplete })
+			require.True(t, gap == PositionsUnavailable || errors.Is(err, footage.ErrUnavailable), "gap %q, error %v", gap, err)
+			c.waitForStatus(func(status repair.Status) bool { return status.RepairComplete })
 			require.False(t, getNodeStatus(c.nodes[0].Status(), 5).Evacuated)
-			deletion, _ := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
+			deletion, _ := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "even", Period: time.Hour}, false)
 			require.True(t, deletion.IsIncomplete)
 		})
 	}
@@ -107,7 +110,7 @@ func TestRepairSpreadsCopiesOverDomains(t *testing.T) {
 	c, stream := startDividedCluster(t, "0av 0a 0bv 0cv", Config{}, setDiskSize(1<<30)), storetest.NewStream(1)
 	c.recordFrames(stream.Frames(0, 50), 0, 1)
 	c.waitUntil("another domain has a copy", func() bool { return c.countCopies(stream, 0, 50)[0] == 3 })
-	c.waitForStatus(func(status Status) bool { return status.RepairComplete && status.SingleDomainBytes == 0 })
+	c.waitForStatus(func(status repair.Status) bool { return status.RepairComplete && status.SingleDomainBytes == 0 })
 	require.Equal(t, [2]int{3, 3}, c.countCopies(stream, 0, 50))
 }
 
@@ -144,11 +147,11 @@ func TestRepairAfterTheLossOfADomainLeavesSpaceButCopiesHeldFootage(t *testing.T
 	c.waitForRepair()
 	c.recordFrames(stream.Frames(0, frameCount), 0, 2)
 	c.recordFrames(storetest.NewStream(2).Frames(0, 100), 1, 0) // New video arrives on the target.
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(500, 550)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(500, 550)})
 	require.NoError(t, err)
 	c.waitForRepair()
 	c.stopNodes(2, 3)
-	c.waitForStatus(func(status Status) bool { return status.DeferredBytes > 0 })
+	c.waitForStatus(func(status repair.Status) bool { return status.DeferredBytes > 0 })
 	c.waitUntil("the newest footage has two copies", func() bool { return c.countCopies(stream, frameCount-10, frameCount)[0] == 2 })
 	c.waitUntil("the held footage has two copies", func() bool { return c.countCopies(stream, 500, 550)[0] == 2 })
 	require.Equal(t, [2]int{1, 1}, c.countCopies(stream, 600, 2000))
@@ -158,56 +161,4 @@ func TestRepairAfterTheLossOfADomainLeavesSpaceButCopiesHeldFootage(t *testing.T
 	c.drainNode(3)
 	c.waitForRepair()
 	require.Equal(t, [2]int{2, 2}, c.countCopies(stream, 0, frameCount))
-}
-
-func TestSpareSpaceIsWhatNewVideoLeavesOrAQuarter(t *testing.T) {
-	t.Parallel()
-	var reserve spaceReserve
-	now := time.Now()
-	reserve.addSample(now, 0, false)
-	reserve.addSample(now.Add(time.Hour), 1000, true)
-	require.InDelta(t, 100_000-36_000, reserve.computeSpareBytes(100_000), 1)
-	require.EqualValues(t, 1000, reserve.computeSpareBytes(4000))
-	reserve.addCopiedBytes(1000)
-	require.Zero(t, reserve.computeSpareBytes(3000))
-	reserve.addSample(now.Add(2*time.Hour), 2000, false)
-	require.EqualValues(t, 750, reserve.computeSpareBytes(3000), "a later loss has its own share")
-}
-
-func TestHeldFootageIsRepairedFirst(t *testing.T) {
-	t.Parallel()
-	c, stream := startCluster(t, 2, Config{}), storetest.NewStream(1)
-	c.waitForRepair()
-	node := c.nodes[0]
-	_, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
-	require.NoError(t, err)
-	toCopy := store.Inventory{1: collectSpans(stream.Frames(0, 1000)), 2: collectSpans(storetest.NewStream(2).Frames(0, 2000))}
-	tasks := (&repairer{service: node.Service}).planPass(t.Context(), toCopy, nil, node.latest.Load().nodes).tasks
-	require.Len(t, tasks, 4)
-	first := tasks[len(tasks)-1]
-	require.EqualValues(t, 1, first.camera)
-	require.InDelta(t, 80, first.Sequences.Start.Counter(), 1)
-	require.InDelta(t, 220, first.Sequences.End.Counter(), 1)
-	require.EqualValues(t, 2, tasks[len(tasks)-2].camera)
-}
-
-// The link has a FIFO queue, and live video takes most of its capacity.
-func TestLinkPacerUsesWhatLiveVideoLeaves(t *testing.T) {
-	t.Parallel()
-	const step = 5 * time.Millisecond
-	for _, spareRate := range []float64{2 << 20, 20 << 20} {
-		capacity, pacer, now := spareRate+30<<20, newLinkPacer(DefaultRepairBytesPerSecond), time.Now()
-		var queuedBytes, sentBytes, maxDelay float64
-		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed, now = elapsed+step, now.Add(step) {
-			stepBytes := float64(pacer.limiter.Limit()) * step.Seconds()
-			pacer.limiter.AllowN(now, int(pacer.limiter.TokensAt(now)))
-			queuedBytes, sentBytes = max(queuedBytes+stepBytes-spareRate*step.Seconds(), 0), sentBytes+stepBytes
-			pacer.observeDelay(now, time.Duration(queuedBytes/capacity*float64(time.Second)))
-			if elapsed > 5*time.Second {
-				maxDelay = max(maxDelay, queuedBytes/capacity)
-			}
-		}
-		require.Greater(t, sentBytes/time.Minute.Seconds(), spareRate/2)
-		require.Less(t, maxDelay, 0.05, "seconds of queue")
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -50,7 +51,7 @@ func newDuplicateFilter(c *coverage, series media.Series, times media.TimeRange)
 	mayRepeatFrames := func(estimate store.Estimate) bool {
 		return estimate.Sequences.Start.Series() == series && estimate.Stated.Overlaps(times)
 	}
-	if !slices.ContainsFunc(c.estimates, mayRepeatFrames) && !hasConcurrentIncarnations(c.readable.Overlapping(series.Sequences()), times) {
+	if !slices.ContainsFunc(c.Estimates, mayRepeatFrames) && !hasConcurrentIncarnations(c.Readable.Overlapping(series.Sequences()), times) {
 		return nil
 	}
 	return &duplicateFilter{seed: maphash.MakeSeed(), runs: map[media.RunID]*firstUpload{}, measured: map[measuredFrame]media.Incarnation{}}
@@ -58,7 +59,7 @@ func newDuplicateFilter(c *coverage, series media.Series, times media.TimeRange)
 
 func hasConcurrentIncarnations(spans store.SpanSet, times media.TimeRange) bool {
 	var incarnation media.Incarnation
-	end, endOfEarlier := allTimes.Start, allTimes.Start
+	end, endOfEarlier := footage.AllTimes.Start, footage.AllTimes.Start
 	for _, span := range spans {
 		if !span.Time.Overlaps(times) {
 			continue

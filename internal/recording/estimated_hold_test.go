@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -20,7 +21,7 @@ func startClusterWithKeptEstimates(t *testing.T) (*testCluster, storetest.Stream
 	measured.Start = estimated.Start.Add(time.Minute)
 	c := startCluster(t, 3, Config{ReadClocks: newVirtualClock(estimated.Start.Add(3 * time.Hour)).readClocks})
 	c.storeFrames(append(markEstimated(estimated.Frames(0, 20)), measured.Frames(0, 20)...), 0, 1)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, measured, 0, 20)
 	c.requireCopiesAfterDeletion(2, estimated, 0, 20)
 	c.waitForRepair()
@@ -30,7 +31,7 @@ func startClusterWithKeptEstimates(t *testing.T) (*testCluster, storetest.Stream
 func TestHoldOnKeptEstimatedFootageReportsNoExpiry(t *testing.T) {
 	t.Parallel()
 	c, estimated := startClusterWithKeptEstimates(t)
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: estimated.Times(0, 19)})
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: estimated.Times(0, 19)})
 	require.NoError(t, err)
 	require.Zero(t, hold.FindExpiryEnd(1))
 
@@ -49,9 +50,9 @@ func storeSeparateEstimates(t *testing.T) (*testCluster, storetest.Stream) {
 	clock.cluster = c
 	c.storeFrames(append(markEstimated(stream.Frames(0, 10)), stream.Frames(10, 50)...), 0, 1)
 	c.storeFrames(append(stream.Frames(50, 90), markEstimated(stream.Frames(90, 100))...), 0, 2)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 2)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 2)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	clock.advanceTime(2*time.Hour, 0)
 	return c, stream
 }
@@ -60,7 +61,7 @@ func TestRetentionDeletesNoCopyThatRepairWouldReplace(t *testing.T) {
 	c, stream := storeSeparateEstimates(t)
 	c.waitUntil("every node has the estimate of node 0", func() bool {
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-			return listEstimates(node.latest.Load().nodes, 1).FindBounds(stream.Frames(50, 51)[0].Sequence) == media.TimeRange{}
+			return node.ListEstimates(1).FindBounds(stream.Frames(50, 51)[0].Sequence) == media.TimeRange{}
 		})
 	})
 	c.requireCopiesAfterDeletion(2, stream, 40, 60)

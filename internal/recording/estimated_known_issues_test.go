@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
 )
 
 func TestKnownIssueDestroyedEstimatedFootageWithinItsPeriodIsLost(t *testing.T) {
@@ -15,10 +18,10 @@ func TestKnownIssueDestroyedEstimatedFootageWithinItsPeriodIsLost(t *testing.T) 
 	c.stopNode(1)
 	c.restartNode(0, vfs.NewMem())
 	c.restartNode(1, vfs.NewMem())
-	c.waitForStatus(func(status Status) bool {
+	c.waitForStatus(func(status repair.Status) bool {
 		return getNodeStatus(status, 0).Reachable && getNodeStatus(status, 1).Reachable
 	})
-	require.Equal(t, []State{StateLost}, c.listStates(2, estimated.Times(5, 15)))
+	require.Equal(t, []footage.State{footage.StateLost}, c.listStates(2, estimated.Times(5, 15)))
 }
 
 func TestKnownIssueMeasuredFramesBetweenEstimatedFramesExpire(t *testing.T) {

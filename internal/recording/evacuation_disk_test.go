@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -36,7 +36,7 @@ func TestRepairCopiesFootageThatIsArchivedInARefusedBucket(t *testing.T) {
 	c.restartAll()
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
 	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.KeyInBackup })
+	c.waitForArchive(func(status *driver.Status) bool { return isAllArchived(status) && status.KeyInBackup })
 	isRefused.Store(true)
 	c.stopNode(0)
 	c.restartNode(0, vfs.NewMem())
@@ -67,7 +67,7 @@ func TestDrainIsStuckOnlyIfAnUnwritableNodeLacksItsFootage(t *testing.T) {
 		c.waitForRepair()
 		c.fillDisk(2)
 		c.drainNode(0)
-		c.waitForStatus(func(status Status) bool {
+		c.waitForStatus(func(status repair.Status) bool {
 			node := getNodeStatus(status, 0)
 			require.False(t, isStuck && node.Evacuated || !isStuck && node.IsEvacuationStuck, "%+v", node)
 			return node.Evacuated || node.IsEvacuationStuck
@@ -90,41 +90,13 @@ func TestRepairedDisksStayRepairedAfterARestartOfAllNodes(t *testing.T) {
 			}
 			return nil
 		})))
-		c.waitForStatus(func(status Status) bool {
+		c.waitForStatus(func(status repair.Status) bool {
 			return status.RepairComplete && getNodeStatus(status, index).EvacuationBlocker == ""
 		})
 	}
 	c.restartAll()
 	c.drainNode(3)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 3).Evacuated })
-}
-
-func TestOneRecordingNodeHasNoEstimateOfTheDaysLeft(t *testing.T) {
-	t.Parallel()
-	m := monitor{service: startCluster(t, 1, Config{}).nodes[0].Service}
-	m.growth.addSample(time.Now().Add(-time.Hour), 1)
-	m.growth.addSample(time.Now(), 1000)
-	for _, hasEstimate := range []bool{false, true} {
-		m.nodes = append(m.nodes, &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1 << 30}}})
-		require.Equal(t, hasEstimate, m.buildStatus(redundancy{}, false).DaysLeft != nil)
-	}
-}
-
-func TestNodeWithAnOutageOfTheStoreDoesNotOverruleARefusal(t *testing.T) {
-	t.Parallel()
-	m := monitor{service: startCluster(t, 1, Config{}).nodes[0].Service}
-	for _, step := range []struct {
-		status         archive.Status
-		replacesCopies bool
-	}{
-		{archive.Status{KeyInBackup: true, Error: "outage"}, true},
-		{archive.Status{KeyInBackup: true, Error: "expiry rule", IsRefused: true}, false},
-		{archive.Status{KeyInBackup: true}, true},
-	} {
-		m.nodes = append(m.nodes, &nodeState{isPresent: true, archive: archiveReport{Status: step.status, IsConfigured: true}})
-		m.updateArchiveReports(&clusterView{})
-		require.Equal(t, step.replacesCopies, m.archive.replacesCopies, "%+v", step.status)
-	}
+	c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 3).Evacuated })
 }
 
 func TestDrainOfAFailedDiskBesideAFullOneIsStuck(t *testing.T) {
@@ -135,7 +107,7 @@ func TestDrainOfAFailedDiskBesideAFullOneIsStuck(t *testing.T) {
 	c.fillDisk(2)
 	c.failDisk(0)
 	c.drainNode(0)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+	c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
 }
 
 func TestDrainBesideAFullDiskIsStuckWhileUploadsFail(t *testing.T) {
@@ -156,13 +128,13 @@ func TestDrainBesideAFullDiskIsStuckWhileUploadsFail(t *testing.T) {
 		c.restartAll()
 		c.storeFrames(storetest.NewStream(2).Frames(0, 20), 0, 1)
 		c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-		c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.KeyInBackup })
+		c.waitForArchive(func(status *driver.Status) bool { return isAllArchived(status) && status.KeyInBackup })
 		c.fillDisk(2)
 		isFailing.Store(true)
 		c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
 		c.drainNode(0)
-		c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+		c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
 		isFailing.Store(false)
-		c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Evacuated })
+		c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).Evacuated })
 	}
 }

@@ -16,9 +16,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -30,11 +33,11 @@ func (c *testCluster) drainNode(index int) {
 	c.control.PutNode(row.Value)
 }
 
-func getNodeStatus(status Status, index int) NodeStatus {
-	if found := slices.IndexFunc(status.Nodes, func(node NodeStatus) bool { return int(node.Node) == index+1 }); found >= 0 {
+func getNodeStatus(status repair.Status, index int) repair.NodeStatus {
+	if found := slices.IndexFunc(status.Nodes, func(node repair.NodeStatus) bool { return int(node.Node) == index+1 }); found >= 0 {
 		return status.Nodes[found]
 	}
-	return NodeStatus{}
+	return repair.NodeStatus{}
 }
 
 func (c *testCluster) waitForEvacuation(index int) {
@@ -47,7 +50,7 @@ func (c *testCluster) waitForEvacuation(index int) {
 // requireFailedEvacuation waits until no node has anything to copy, and checks that none reports the evacuation.
 func (c *testCluster) requireFailedEvacuation(index int) {
 	c.t.Helper()
-	c.waitForStatus(func(status Status) bool {
+	c.waitForStatus(func(status repair.Status) bool {
 		require.False(c.t, getNodeStatus(status, index).Evacuated)
 		return status.RepairComplete && getNodeStatus(status, index).IsEvacuationStuck
 	})
@@ -81,7 +84,7 @@ func TestNodeWithAFailedDiskIsEvacuatedOnlyAfterRepair(t *testing.T) {
 	c.failDisk(0)
 	c.drainNode(0)
 	for range 3 {
-		c.waitForStatus(func(status Status) bool {
+		c.waitForStatus(func(status repair.Status) bool {
 			require.False(t, getNodeStatus(status, 0).Evacuated)
 			return status.UnderReplicatedBytes > 0
 		})
@@ -102,7 +105,7 @@ func TestFailedDiskWithTheOnlyCopyIsNotEvacuated(t *testing.T) {
 	c.drainNode(0)
 	c.requireFailedEvacuation(0)
 	deletion, err := c.nodes[1].CheckNodeRemoval(t.Context(), 1, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 	require.InDelta(t, 5, deletion.VideoSeconds, 0.3)
 }
 
@@ -118,7 +121,7 @@ func TestNodeWithoutACatalogAsksBeforeItRemovesTheLastHolder(t *testing.T) {
 		c.drainNode(0)
 		c.requireFailedEvacuation(0)
 		deletion, err := c.nodes[1].CheckNodeRemoval(t.Context(), 1, false)
-		require.ErrorIs(t, err, ErrUnconfirmed)
+		require.ErrorIs(t, err, retention.ErrUnconfirmed)
 		require.Equal(t, nodeCount-2, deletion.CameraCount, "only a third node's catalog lists the footage")
 		require.Equal(t, nodeCount == 2, deletion.IsIncomplete)
 	}
@@ -131,7 +134,7 @@ func TestForcedRemovalCountsTheNewestFrames(t *testing.T) {
 	c.drainNode(1) // Repair has no target.
 	c.storeFrames(storetest.NewStream(1).Frames(0, 5), 0)
 	_, err := c.nodes[1].CheckNodeRemoval(t.Context(), 1, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 }
 
 func TestTwoAbsentNodesAreNotEvacuated(t *testing.T) {
@@ -142,9 +145,9 @@ func TestTwoAbsentNodesAreNotEvacuated(t *testing.T) {
 	c.stopNode(1)
 	c.drainNode(0)
 	c.requireFailedEvacuation(0)
-	require.Equal(t, []State{StateUnavailable}, c.listStates(2, storetest.NewStream(1).Times(0, 50)))
+	require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(2, storetest.NewStream(1).Times(0, 50)))
 	deletion, err := c.nodes[2].CheckNodeRemoval(t.Context(), 1, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 	require.True(t, deletion.IsIncomplete)
 }
 
@@ -154,7 +157,7 @@ func TestNodesThatWereDrainedWhileReachableStayEvacuated(t *testing.T) {
 	c.storeFrames(storetest.NewStream(1).Frames(0, 50), 0, 1)
 	c.drainNode(0)
 	c.drainNode(1)
-	areEvacuated := func(status Status) bool {
+	areEvacuated := func(status repair.Status) bool {
 		return getNodeStatus(status, 0).Evacuated && getNodeStatus(status, 1).Evacuated
 	}
 	c.waitForStatus(areEvacuated)
@@ -179,8 +182,8 @@ func TestDeadNodeIsEvacuatedAfterTheOthersRestartDespiteAnEarlierLoss(t *testing
 		c.restartNode(index, c.nodes[index].storeConfig.FS)
 	}
 	c.drainNode(0)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Evacuated })
-	require.Equal(t, []State{StateLost, StateSaved}, c.listStates(1, stream.Times(0, 59)))
+	c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).Evacuated })
+	require.Equal(t, []footage.State{footage.StateLost, footage.StateSaved}, c.listStates(1, stream.Times(0, 59)))
 }
 
 func TestFootageOfANodeThatBecameVoterOnlyIsMoved(t *testing.T) {
@@ -189,7 +192,7 @@ func TestFootageOfANodeThatBecameVoterOnlyIsMoved(t *testing.T) {
 	c.control.PutNode(control.NodeInfo{ID: 1, VoterOnly: true})
 	c.control.PutNode(control.NodeInfo{ID: 2, VoterOnly: true})
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Evacuated })
+	c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).Evacuated })
 	require.Equal(t, [2]int{4, 4}, c.countCopies(stream, 0, 50))
 }
 
@@ -217,7 +220,7 @@ func TestOnlyAVerifiedObjectReplacesTheCopyOfADrainingNode(t *testing.T) {
 		c.restartAll()
 		c.storeFrames(stream.Frames(0, 50), 0, 1)
 		c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-		c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.KeyInBackup })
+		c.waitForArchive(func(status *driver.Status) bool { return isAllArchived(status) && status.KeyInBackup })
 		shared.isFailing.Store(isFailing)
 		c.drainNode(0)
 		c.waitForEvacuation(0)
@@ -236,10 +239,10 @@ func TestExpiredFramesBesideAHoldAreNeitherADeficitNorMissing(t *testing.T) {
 		c.storeFrames(slices.Concat(video.Frames(0, boundary), audio.Frames(0, boundary)), 0, 1)
 		c.storeFrames(slices.Concat(video.Frames(boundary, 65), audio.Frames(boundary, 65)), 0, 1)
 		_, err := c.nodes[0].AddHold(t.Context(),
-			Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{Start: video.Time(60) + 1, End: video.Time(65)}})
+			retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{Start: video.Time(60) + 1, End: video.Time(65)}})
 		require.NoError(t, err)
 		c.waitForRepair()
-		require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+		require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 		c.requireCopiesAfterDeletion(0, audio, 0, boundary)
 		c.drainNode(0)
 		c.waitForEvacuation(0)
@@ -268,7 +271,7 @@ func TestStatusAdvancesWhileARepairReadHangs(t *testing.T) {
 	c.storeFrames(storetest.NewStream(1).Frames(0, 10), 0)
 	c.waitUntil("a read hangs", hasHung.Load)
 	for range 3 {
-		c.waitForStatus(func(status Status) bool { return status.UnderReplicatedBytes > 0 })
+		c.waitForStatus(func(status repair.Status) bool { return status.UnderReplicatedBytes > 0 })
 	}
 }
 
@@ -288,28 +291,6 @@ func TestDrainKeepsFootageInTwoFailureDomains(t *testing.T) {
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 20)}, c.nodes[3].config.Store.Sequences(1))
 }
 
-func TestDrainWaitsForTheOnlyOtherNodeOfItsFailureDomain(t *testing.T) {
-	t.Parallel()
-	stream := storetest.NewStream(1)
-	inventory := store.Inventory{1: {{Sequences: stream.Sequences(0, 20), Time: stream.Times(0, 20), Bytes: 1}}}
-	for _, isExpectedBack := range []bool{true, false} {
-		var nodes []*nodeState
-		for index, domain := range []string{"a", "a", "b"} {
-			nodes = append(nodes, &nodeState{
-				info:    control.NodeInfo{ID: control.NodeID(index + 1), FailureDomain: domain, Draining: domain == "b"},
-				current: inventory, previous: inventory, isPresent: true, disks: []store.DiskStatus{{}},
-			})
-		}
-		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: 4, FailureDomain: "b"}, isExpectedBack: isExpectedBack})
-		result := compareInventories(nodes, archiveState{}, 1, catalog{}, func(media.CameraID) store.Expiry { return store.Expiry{} },
-			func(_ media.CameraID, missing store.SpanSet, _ store.Expiry, _ media.Timestamp) store.SpanSet {
-				return missing
-			})
-		require.Equal(t, isExpectedBack, result.isNeeded[3])
-		require.Empty(t, result.toCopy)
-	}
-}
-
 func TestDrainWithOnlyOneRemainingNodeIsStuck(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: pollInterval})
@@ -317,7 +298,7 @@ func TestDrainWithOnlyOneRemainingNodeIsStuck(t *testing.T) {
 	c.waitForRepair()
 	c.stopNode(2)
 	c.drainNode(0)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+	c.waitForStatus(func(status repair.Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
 }
 
 func TestDrainedAndStoppedNodesStayEvacuatedAfterARestartOfTheOthers(t *testing.T) {
@@ -335,17 +316,4 @@ func TestDrainedAndStoppedNodesStayEvacuatedAfterARestartOfTheOthers(t *testing.
 	c.restartNode(1, c.nodes[1].storeConfig.FS)
 	c.waitForEvacuation(2)
 	c.waitForEvacuation(3)
-}
-
-func TestNodeWithANewDiskTrustsNoCatalogThatPredatesItsStart(t *testing.T) {
-	t.Parallel()
-	service := startCluster(t, 1, Config{}).nodes[0].Service
-	infos := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3, Draining: true}}
-	m := monitor{service: service}
-	for _, comparedLogs := range [][]uint64{nil, {service.inventoryLog.id}} {
-		m.applyResponses(infos, map[mesh.NodeID]inventoryResponse{
-			1: {}, 2: {Catalog: catalog{Nodes: []mesh.NodeID{1, 2, 3}}, ComparedLogs: comparedLogs},
-		})
-		require.Equal(t, comparedLogs != nil, m.updateEvacuation(m.nodes[2], redundancy{}, true).Evacuated)
-	}
 }

@@ -7,8 +7,11 @@ import (
 	"io"
 	"iter"
 
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -19,19 +22,19 @@ func (s *Service) ExportPublicKey() ed25519.PublicKey {
 
 func validateExport(request export.Request) error {
 	if len(request.Cameras) == 0 || len(request.Cameras) > export.MaxCameras {
-		return fmt.Errorf("%w: an export has 1 to %d cameras, not %d", ErrInvalidArgument, export.MaxCameras, len(request.Cameras))
+		return fmt.Errorf("%w: an export has 1 to %d cameras, not %d", footage.ErrInvalidArgument, export.MaxCameras, len(request.Cameras))
 	}
-	if len(request.CaseNumber) > MaxCaseNumberLength {
-		return fmt.Errorf("%w: case_number has %d bytes, and the limit is %d", ErrInvalidArgument, len(request.CaseNumber), MaxCaseNumberLength)
+	if len(request.CaseNumber) > retention.MaxCaseNumberLength {
+		return fmt.Errorf("%w: case_number has %d bytes, and the limit is %d", footage.ErrInvalidArgument, len(request.CaseNumber), retention.MaxCaseNumberLength)
 	}
 	isListed := map[media.CameraID]bool{}
 	for _, camera := range request.Cameras {
 		if isListed[camera.ID] {
-			return fmt.Errorf("%w: camera %q is listed twice", ErrInvalidArgument, camera.Name)
+			return fmt.Errorf("%w: camera %q is listed twice", footage.ErrInvalidArgument, camera.Name)
 		}
 		isListed[camera.ID] = true
 	}
-	return validateTimes(request.Range)
+	return footage.ValidateTimes(request.Range)
 }
 
 // EstimateExportSize validates request and returns the approximate size of its video, assuming a steady
@@ -42,12 +45,12 @@ func (s *Service) EstimateExportSize(ctx context.Context, request export.Request
 	}
 	var size int64
 	for _, camera := range request.Cameras {
-		c, err := s.fetchCoverage(ctx, coverageQuery{Camera: camera.ID, Times: request.Range, HidesExpired: true})
+		c, err := s.fetchCoverage(ctx, driver.CoverageQuery{Camera: camera.ID, Times: request.Range, HidesExpired: true})
 		if err != nil {
 			return 0, err
 		}
-		for _, span := range c.readable {
-			size += estimateBytes(span, request.Range)
+		for _, span := range c.Readable {
+			size += footage.EstimateBytes(span, request.Range)
 		}
 	}
 	return size, nil
@@ -62,7 +65,7 @@ func (s *Service) AcquireExportSlot(ctx context.Context, shouldWait bool) (Expor
 		return ExportSlot{s}, s.exportSlots.Acquire(ctx, 1)
 	}
 	if !s.exportSlots.TryAcquire(1) {
-		return ExportSlot{}, fmt.Errorf("%w: this node runs its limit of %d exports; try again when one has finished", ErrBusy, s.config.MaxExports)
+		return ExportSlot{}, fmt.Errorf("%w: this node runs its limit of %d exports; try again when one has finished", footage.ErrBusy, s.config.MaxExports)
 	}
 	return ExportSlot{s}, nil
 }
@@ -89,6 +92,6 @@ func (slot ExportSlot) Export(ctx context.Context, w io.Writer, request export.R
 			}
 		}
 	}
-	exporter := export.Exporter{ReadTrack: readTrack, Key: s.config.ExportKey, Now: s.getClusterTime()}
+	exporter := export.Exporter{ReadTrack: readTrack, Key: s.config.ExportKey, Now: s.GetClusterTime()}
 	return exporter.WriteArchive(w, request)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -37,8 +38,8 @@ func TestExportOfSeveralCamerasVerifies(t *testing.T) {
 	slot, err := service.AcquireExportSlot(t.Context(), false)
 	require.NoError(t, err)
 	_, err = service.AcquireExportSlot(t.Context(), false)
-	require.ErrorIs(t, err, ErrBusy)
-	require.ErrorIs(t, slot.Export(t.Context(), file, export.Request{Range: request.Range}), ErrInvalidArgument)
+	require.ErrorIs(t, err, footage.ErrBusy)
+	require.ErrorIs(t, slot.Export(t.Context(), file, export.Request{Range: request.Range}), footage.ErrInvalidArgument)
 	require.NoError(t, slot.Export(t.Context(), file, request))
 
 	manifest, err := export.Verify(file.Name(), service.ExportPublicKey())

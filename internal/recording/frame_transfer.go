@@ -3,28 +3,23 @@ package recording
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/peercall"
 	"example.com/fieldcam/internal/store"
 )
 
-// The response to readFramesName and the request of copyFramesName are concatenated encoded frames. In the
-// latter, the two big-endian times of its store.Estimate.Bounds follow a frame with an estimated time.
-const (
-	readFramesName     = "read-frames"
-	copyFramesName     = "copy-frames"
-	transferBufferSize = 64 << 10
-)
+// The response to readFramesName is concatenated encoded frames.
+const readFramesName = "read-frames"
+
+const maxReadRequestBytes = 4 << 10
 
 // errReadEnded stops a read at the first frame past its end time.
 var errReadEnded = errors.New("read reached its end time")
@@ -52,40 +47,15 @@ func (r *readRequest) isPastEnd(frame *media.Frame) bool {
 	return frame.CaptureTime.Add(-store.MaxFrameInterval) >= r.EndTime
 }
 
-func writeFrame(writer *bufio.Writer, frame *media.Frame) error {
-	_, _ = writer.Write(frame.AppendHeader(writer.AvailableBuffer())) // an error persists in writer
-	_, err := writer.Write(frame.Payload)
-	return err
-}
-
-// readFrame returns the next frame in its own allocation, or io.EOF.
-func readFrame(reader *bufio.Reader) (media.Frame, error) {
-	header, err := reader.Peek(media.FrameHeaderSize)
-	if len(header) > 0 && errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	if err != nil {
-		return media.Frame{}, err
-	}
-	// ParseFrame refuses a payload size above the limit.
-	payloadSize := min(binary.BigEndian.Uint32(header[media.FrameHeaderSize-4:]), media.MaxPayloadSize)
-	data := make([]byte, media.FrameHeaderSize+payloadSize)
-	if _, err := io.ReadFull(reader, data); err != nil {
-		return media.Frame{}, err
-	}
-	frame, _, err := media.ParseFrame(data)
-	return frame, err
-}
-
 func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
-	request, ok := rpc.Method[readRequest, struct{}]{Path: pathPrefix + readFramesName, MaxRequestBytes: maxReadRequestBytes}.ReadRequest(w, r)
+	request, ok := rpc.Method[readRequest, struct{}]{Path: peercall.PathPrefix + readFramesName, MaxRequestBytes: maxReadRequestBytes}.ReadRequest(w, r)
 	if !ok {
 		return
 	}
-	writer := bufio.NewWriterSize(w, transferBufferSize)
+	writer := bufio.NewWriterSize(w, peercall.TransferBufferSize)
 	defer writer.Flush()
 	send := func(frame media.Frame) error {
-		err := errors.Join(s.paceRead(r.Context(), &request, frame.EncodedSize()), writeFrame(writer, &frame))
+		err := errors.Join(s.paceRead(r.Context(), &request, frame.EncodedSize()), peercall.WriteFrame(writer, &frame))
 		if err == nil && request.isPastEnd(&frame) {
 			return errReadEnded
 		}
@@ -93,7 +63,7 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	}
 	var err error
 	if request.FromArchive {
-		err = s.archive.ReadFrames(r.Context(), request.Camera, request.Sequences, send)
+		err = s.config.Archive.Archive.ReadFrames(r.Context(), request.Camera, request.Sequences, send)
 	} else {
 		err = s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, send)
 	}
@@ -127,12 +97,12 @@ func (s *Service) readFromHolder(
 	if sent.isShort() {
 		send = s.config.Mesh.SendRequest
 	}
-	idleTimer := time.AfterFunc(diskQueryTimeout, cancel)
+	idleTimer := time.AfterFunc(peercall.DiskQueryTimeout, cancel)
 	defer idleTimer.Stop()
-	return postToNode(ctx, s.config.Mesh, send, holder, pathPrefix+readFramesName, encodeRequest(sent), func(body io.Reader) error {
-		reader := bufio.NewReaderSize(body, transferBufferSize)
+	return peercall.PostToNode(ctx, s.config.Mesh, send, holder, peercall.PathPrefix+readFramesName, peercall.EncodeRequest(sent), func(body io.Reader) error {
+		reader := bufio.NewReaderSize(body, peercall.TransferBufferSize)
 		for request.Sequences.Start < min(request.Sequences.End, sent.Sequences.End) {
-			frame, err := readFrame(reader)
+			frame, err := peercall.ReadFrame(reader)
 			if err != nil {
 				return fmt.Errorf("read sequence %d from node %d: %w", request.Sequences.Start, holder, err)
 			}
@@ -140,7 +110,7 @@ func (s *Service) readFromHolder(
 				return fmt.Errorf("node %d sent sequence %d of camera %d, expected %d of %d", holder, frame.Sequence, frame.Camera,
 					request.Sequences.Start, request.Camera)
 			}
-			s.metrics.replayedBytes.Add(float64(frame.EncodedSize()))
+			s.replayedBytes.Add(float64(frame.EncodedSize()))
 			request.Sequences.Start++
 			idleTimer.Stop() // a slow consumer is not the holder's failure
 			if err := s.paceRead(ctx, &sent, frame.EncodedSize()); err != nil {
@@ -151,66 +121,9 @@ func (s *Service) readFromHolder(
 			} else if !visit(frame) {
 				return nil
 			}
-			idleTimer.Reset(diskQueryTimeout)
+			idleTimer.Reset(peercall.DiskQueryTimeout)
 		}
 		_, _ = reader.ReadByte() // reading the end of the body lets the connection be reused
 		return nil
 	})
-}
-
-func writeCopy(writer *bufio.Writer, frame *media.Frame, estimates store.Estimates) error {
-	if err := writeFrame(writer, frame); err != nil || frame.Flags&media.FlagEstimatedTime == 0 {
-		return err
-	}
-	return binary.Write(writer, binary.BigEndian, estimates.FindBounds(frame.Sequence))
-}
-
-func readCopy(reader *bufio.Reader) (frame media.Frame, bounds media.TimeRange, err error) {
-	if frame, err = readFrame(reader); err == nil && frame.Flags&media.FlagEstimatedTime != 0 {
-		err = binary.Read(reader, binary.BigEndian, &bounds)
-	}
-	return frame, bounds, err
-}
-
-func (s *Service) handleCopyFrames(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), repairTransferTimeout)
-	defer cancel()
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(repairTransferTimeout))
-	subcluster, err := strconv.ParseUint(r.PathValue("subcluster"), 10, 16)
-	if err == nil {
-		err = s.nodes.Bind(ctx, control.SubclusterID(subcluster), s.self)
-	}
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	for reader := bufio.NewReaderSize(r.Body, transferBufferSize); ; {
-		frame, bounds, err := readCopy(reader)
-		if errors.Is(err, io.EOF) {
-			return
-		} else if err == nil {
-			err = s.config.Store.AppendCopy(ctx, frame, bounds)
-			s.reserve.addCopiedBytes(frame.EncodedSize())
-		}
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-	}
-}
-
-// copyToNode sends the frames that produce writes to target's store. They are durable once they appear
-// in its inventory. It returns the errors of the two sides separately.
-func (s *Service) copyToNode(ctx context.Context, target control.NodeInfo, produce func(*bufio.Writer) error) (sourceErr, targetErr error) {
-	body, pipe := io.Pipe()
-	result := make(chan error, 1)
-	go func() {
-		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target.ID, fmt.Sprint(pathPrefix, copyFramesName, "/", target.Subcluster), body,
-			func(io.Reader) error { return nil })
-		_ = body.Close()
-		result <- err
-	}()
-	writer := bufio.NewWriterSize(pipe, transferBufferSize)
-	sourceErr = errors.Join(produce(writer), writer.Flush(), pipe.Close())
-	return sourceErr, <-result
 }

@@ -9,51 +9,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/footage/footagetest"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-func reportBacklogNow(pending ...media.TimeRange) func(context.Context, media.CameraID) Backlog {
-	return func(context.Context, media.CameraID) Backlog {
-		return Backlog{ReportedAt: media.NewTimestamp(time.Now()), Pending: pending}
+func reportBacklogNow(pending ...media.TimeRange) func(context.Context, media.CameraID) footage.Backlog {
+	return func(context.Context, media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: media.NewTimestamp(time.Now()), Pending: pending}
 	}
 }
 
 func TestHeldFramesThatBecomeUnreadableDuringAReplayAreUnavailable(t *testing.T) {
 	t.Parallel()
 	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
 	require.NoError(t, err)
-	spans := collectSpans(stream.Frames(0, 100))
-	var states []State
+	spans := footagetest.CollectSpans(stream.Frames(0, 100))
+	var states []footage.State
 	r := replay{
 		service: c.nodes[0].Service, camera: 1, times: hold.TimeRange, yieldedUntil: hold.Start, reportsGaps: true,
-		coverage: &coverage{camera: 1, missing: spans, isComplete: true, deletedBefore: stream.Time(900), held: []media.TimeRange{hold.TimeRange}},
-		yield:    func(item Item, _ error) bool { states = append(states, item.Gap.State); return true },
+		coverage: &coverage{camera: 1, Evidence: footage.Evidence{
+			Missing: spans, IsComplete: true, DeletedBefore: stream.Time(900), Held: []media.TimeRange{hold.TimeRange},
+		}},
+		yield: func(item Item, _ error) bool { states = append(states, item.Gap.State); return true },
 	}
 	r.skipUnavailable(spans[0], &readRequest{Sequences: spans[0].Sequences})
-	require.Equal(t, []State{StateUnavailable}, states)
-}
-
-func TestLaterHoldOrMoveDoesNotMakeDeletedFootageMissing(t *testing.T) {
-	t.Parallel()
-	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-	observedAt := c.nodes[0].getClusterTime()
-	deleted := store.Expiry{Before: stream.Time(100), Inherited: listTimesBefore(observedAt.Add(time.Minute))}
-	require.Empty(t, c.nodes[0].removeDeleted(1, collectSpans(stream.Frames(0, 100)), deleted, observedAt), "move")
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
-	require.NoError(t, err)
-	// countMissing runs a round in which the frames are not found, and one that learns of a deletion.
-	countMissing := func(readableAt media.Timestamp) int {
-		keepAll := func(media.CameraID) store.Expiry { return store.Expiry{} }
-		known := catalog{ObservedAt: readableAt, Readable: store.Inventory{1: collectSpans(stream.Frames(0, 100))}}
-		known = compareInventories(nil, archiveState{}, 1, known, keepAll, c.nodes[0].removeDeleted).catalog
-		known.ObservedAt, known.ExpiredBefore[1] = observedAt.Add(time.Hour), deleted.Before
-		return len(compareInventories(nil, archiveState{}, 1, known, keepAll, c.nodes[0].removeDeleted).Missing)
-	}
-	require.Zero(t, countMissing(observedAt), "last readable before the hold")
-	require.Equal(t, 1, countMissing(observedAt.Add(time.Minute)), "readable after the hold")
+	require.Equal(t, []footage.State{footage.StateUnavailable}, states)
 }
 
 func TestHoldReportsFramesThatTheCameraHasLost(t *testing.T) {
@@ -61,16 +45,18 @@ func TestHoldReportsFramesThatTheCameraHasLost(t *testing.T) {
 	c, stream := startCluster(t, 2, Config{GetBacklog: reportBacklogNow()}), storetest.NewStream(1)
 	c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(60, 90)), 0, 1)
 	c.waitForRepair()
-	gaps := c.nodes[0].ListDeletedFootage(t.Context(), Hold{Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 80)})[0]
+	gaps := c.nodes[0].ListDeletedFootage(t.Context(), retention.Hold{Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 80)})[0]
 	require.Len(t, gaps, 1)
-	require.Equal(t, StateLost, gaps[0].State)
+	require.Equal(t, footage.StateLost, gaps[0].State)
 }
 
 func TestPositionsThatAReplacedDeviceMayHoldAreIncomplete(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
 	c := startCluster(t, 2, Config{GetBacklog: reportBacklogNow(),
-		FindCamera: func(media.CameraID) (Camera, bool) { return Camera{SharedKeyEnd: stream.Time(100)}, true }})
+		FindCamera: func(media.CameraID) (footage.Camera, bool) {
+			return footage.Camera{SharedKeyEnd: stream.Time(100)}, true
+		}})
 	c.storeFrames(stream.Frames(0, 30), 0, 1)
 	c.waitForRepair()
 	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(40, 90)))
@@ -83,9 +69,9 @@ func TestBacklogThatIsReportedAfterADeletionIsNotExpired(t *testing.T) {
 	stream := storetest.NewStream(1)
 	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow(stream.Times(0, 50))})
 	c.storeFrames(stream.Frames(100, 130), 0)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 100, 130)
-	require.Equal(t, []State{StateNotUploaded, StateExpired}, c.listStates(0, stream.Times(0, 120)))
+	require.Equal(t, []footage.State{footage.StateNotUploaded, footage.StateExpired}, c.listStates(0, stream.Times(0, 120)))
 }
 
 func TestReportedLossBetweenConsecutiveSequencesIsLost(t *testing.T) {
@@ -95,7 +81,7 @@ func TestReportedLossBetweenConsecutiveSequencesIsLost(t *testing.T) {
 	resumed.Start = stream.Time(30)
 	event.CaptureTime, event.Payload = stream.Time(55)-1, media.Loss{Times: stream.Times(25, 55), FrameCount: 30}.Encode()
 	c.storeFrames(slices.Concat(stream.Frames(0, 25), resumed.Frames(25, 50), []media.Frame{event}), 0)
-	require.Equal(t, []State{StateLost}, c.listStates(0, stream.Times(30, 50)))
+	require.Equal(t, []footage.State{footage.StateLost}, c.listStates(0, stream.Times(30, 50)))
 }
 
 func TestReplayAfterAPauseWithinAGOPStartsAtItsKeyframe(t *testing.T) {
@@ -144,7 +130,7 @@ func TestRunUploadedAgainWithMeasuredTimesIsReplayedOnce(t *testing.T) {
 func TestExpiredPositionOfAStatusIsNotFound(t *testing.T) {
 	t.Parallel()
 	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	sightings, err := c.nodes[0].FindCameras(t.Context(), Area{South: -1, North: 1, West: -1, East: 1}, stream.Times(0, 10),
 		Fix{Camera: 1, Time: stream.Time(5)}, Fix{Camera: 2, Time: stream.Time(5)})
 	require.NoError(t, err)
@@ -155,31 +141,31 @@ func TestExpiredPositionOfAStatusIsNotFound(t *testing.T) {
 func TestBacklogOfACameraThatIsOfflineSinceADeletionIsNotExpired(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	backlog := Backlog{ReportedAt: stream.Time(130), Pending: []media.TimeRange{stream.Times(0, 50), stream.Times(125, 130)}}
-	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return backlog }})
+	backlog := footage.Backlog{ReportedAt: stream.Time(130), Pending: []media.TimeRange{stream.Times(0, 50), stream.Times(125, 130)}}
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) footage.Backlog { return backlog }})
 	c.storeFrames(stream.Frames(100, 130), 0)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 100, 130)
-	require.Equal(t, []State{StateUnknown, StateExpired}, c.listStates(0, stream.Times(0, 129)))
+	require.Equal(t, []footage.State{footage.StateUnknown, footage.StateExpired}, c.listStates(0, stream.Times(0, 129)))
 }
 
 func TestLongerPeriodOfAFormerGroupDoesNotMakeDeletedFootageLost(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
 	stream.Start = media.NewTimestamp(time.Now().Add(-2 * time.Hour))
-	moved := Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(100)}}
-	c := startCluster(t, 3, Config{FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	moved := footage.Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(100)}}
+	c := startCluster(t, 3, Config{FindCamera: func(media.CameraID) (footage.Camera, bool) { return moved, true }})
 	c.storeFrames(stream.Frames(0, 30), 0, 1)
 	c.waitForRepair()
 	c.stopNode(2)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", time.Hour}))
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"current", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "former", Period: time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "current", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 0, 30)
 	c.waitForRepair()
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", 24 * time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "former", Period: 24 * time.Hour}))
 	c.restartNode(2, c.nodes[2].storeConfig.FS)
 	c.waitForRepair()
-	require.Equal(t, []State{StateExpired}, c.listStates(2, stream.Times(0, 20)))
+	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(2, stream.Times(0, 20)))
 }
 
 func TestFootageThatAFormerGroupKeepsIsNotExpired(t *testing.T) {
@@ -188,16 +174,16 @@ func TestFootageThatAFormerGroupKeepsIsNotExpired(t *testing.T) {
 	restarted := stream
 	restarted.Incarnation++
 	// The camera was in the group "short" until an hour after frame -100, and then in "unlimited".
-	moved := Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"short": stream.Time(35_900), "unlimited": stream.Time(40_000)}}
-	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow(), FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	moved := footage.Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"short": stream.Time(35_900), "unlimited": stream.Time(40_000)}}
+	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow(), FindCamera: func(media.CameraID) (footage.Camera, bool) { return moved, true }})
 	node, kept := c.nodes[0], stream.Times(0, 325)
 	c.storeFrames(slices.Concat(stream.Frames(0, 30), restarted.Frames(300, 330), restarted.Frames(50_000, 50_030)), 0)
-	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"short", time.Hour}))
+	require.NoError(t, node.SetRetention(t.Context(), retention.Rule{Group: "short", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, restarted, 50_000, 50_030)
-	c.waitForStatus(func(Status) bool { return true })
-	require.Equal(t, []State{StateExpired, StateUnknown, StateSaved, StateUnknown, StateSaved}, c.listStates(0, stream.Times(-200, 325)))
+	c.waitForStatus(func(repair.Status) bool { return true })
+	require.Equal(t, []footage.State{footage.StateExpired, footage.StateUnknown, footage.StateSaved, footage.StateUnknown, footage.StateSaved}, c.listStates(0, stream.Times(-200, 325)))
 	require.Empty(t, node.FindPositionGap(t.Context(), 1, kept))
-	hold, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: kept})
+	hold, err := node.AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: kept})
 	require.NoError(t, err)
 	require.Zero(t, hold.FindExpiryEnd(1))
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -21,21 +24,23 @@ func TestGapInAHoldThatPrecededDeletionIsNotExpired(t *testing.T) {
 	for name, test := range map[string]struct {
 		afterGap []media.Frame
 		holdEnd  int
-		expected []State
+		expected []footage.State
 	}{
-		"restart":                 {restarted.Frames(300, 450), 320, []State{StateSaved, StateUnknown, StateSaved}},
-		"lost frames":             {stream.Frames(300, 450), 320, []State{StateSaved, StateLost, StateSaved}},
-		"pause beyond hold's end": {paused.Frames(30, 180), 200, []State{StateSaved, StateUnknown}},
+		"restart":                 {restarted.Frames(300, 450), 320, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved}},
+		"lost frames":             {stream.Frames(300, 450), 320, []footage.State{footage.StateSaved, footage.StateLost, footage.StateSaved}},
+		"pause beyond hold's end": {paused.Frames(30, 180), 200, []footage.State{footage.StateSaved, footage.StateUnknown}},
 	} {
-		getBacklog := func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: stream.Time(9000)} }
+		getBacklog := func(context.Context, media.CameraID) footage.Backlog {
+			return footage.Backlog{ReportedAt: stream.Time(9000)}
+		}
 		c := startCluster(t, 1, Config{GetBacklog: getBacklog})
 		c.storeFrames(slices.Concat(stream.Frames(0, 30), test.afterGap), 0)
 		held := stream.Times(0, test.holdEnd)
-		_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+		_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
 		require.NoError(t, err)
-		require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+		require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 		c.deleteExpired()
-		require.Equal(t, []State{StateExpired}, c.listStates(0, stream.Times(400, 440)), name)
+		require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(0, stream.Times(400, 440)), name)
 		require.Equal(t, test.expected, c.listStates(0, held), name)
 	}
 }
@@ -46,17 +51,17 @@ func TestHeldFootageStaysIntactBesideExpiredFootageOfTheSameHold(t *testing.T) {
 	held := stream.Times(0, 30)
 	for name, placeHold := range map[string]func(*testing.T, *testNode){
 		"other camera": func(t *testing.T, s *testNode) {
-			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"even", time.Hour}))
-			hold, err := s.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1, 2}, TimeRange: held})
+			require.NoError(t, s.SetRetention(t.Context(), retention.Rule{Group: "even", Period: time.Hour}))
+			hold, err := s.AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1, 2}, TimeRange: held})
 			require.NoError(t, err)
 			require.Equal(t, []media.Timestamp{0, held.End}, []media.Timestamp{hold.FindExpiryEnd(1), hold.FindExpiryEnd(2)})
-			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+			require.NoError(t, s.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 		},
 		"replaced hold": func(t *testing.T, s *testNode) {
-			first, err := s.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+			first, err := s.AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
 			require.NoError(t, err)
-			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-			_, err = s.AddHold(t.Context(), Hold{CaseNumber: "2", Cameras: []media.CameraID{1}, TimeRange: stream.Times(-100, 30)})
+			require.NoError(t, s.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
+			_, err = s.AddHold(t.Context(), retention.Hold{CaseNumber: "2", Cameras: []media.CameraID{1}, TimeRange: stream.Times(-100, 30)})
 			require.NoError(t, err)
 			require.NoError(t, s.ReleaseHold(t.Context(), first.ID))
 		},
@@ -67,7 +72,7 @@ func TestHeldFootageStaysIntactBesideExpiredFootageOfTheSameHold(t *testing.T) {
 			c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(300, 330)), 0)
 			placeHold(t, node)
 			c.requireCopiesAfterDeletion(0, stream, 300, 330)
-			c.waitForStatus(func(Status) bool { return true })
+			c.waitForStatus(func(repair.Status) bool { return true })
 			require.False(t, node.NewRetentionLookup()(1, stream.Time(10)).IsExpired)
 			require.True(t, node.NewRetentionLookup()(1, stream.Time(-10)).IsExpired)
 			require.Empty(t, node.FindPositionGap(t.Context(), 1, held))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -26,7 +27,7 @@ func TestKnownIssueRepairCopiesInheritedFootageBeforeATakeOver(t *testing.T) {
 	restored.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
 	restored.enableArchive(shared, 0, 1)
 	restored.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	isInherited := func(status *ArchiveStatus) bool {
+	isInherited := func(status *driver.Status) bool {
 		return status.AwaitsTakeOver && status.KeyInBackup && isAllArchived(status)
 	}
 	restored.waitForArchive(isInherited)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -17,7 +18,7 @@ func TestKnownIssueClockStepDuringAShortOutageDeletesFootageEarly(t *testing.T) 
 	clock := newVirtualClock(stream.Time(20))
 	c := startCluster(t, 1, Config{ReadClocks: clock.readClocks})
 	c.storeFrames(stream.Frames(0, 20), 0)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", 5 * time.Minute}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: 5 * time.Minute}))
 	c.stopNode(0)
 	clock.advanceTime(0, 8*time.Minute)
 	c.restartNode(0, c.nodes[0].storeConfig.FS)

@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -24,8 +27,8 @@ func TestDestroyedFootageIsLostAcrossRestarts(t *testing.T) {
 	c.restartAll(0, 1)
 	for range 2 {
 		c.waitForRepair()
-		require.Equal(t, []State{StateSaved, StateLost}, c.listStates(2, stream.Times(0, 59)))
-		require.Equal(t, []State{StateSaved, StateLost}, c.listStates(0, stream.Times(0, 59)))
+		require.Equal(t, []footage.State{footage.StateSaved, footage.StateLost}, c.listStates(2, stream.Times(0, 59)))
+		require.Equal(t, []footage.State{footage.StateSaved, footage.StateLost}, c.listStates(0, stream.Times(0, 59)))
 		c.restartAll()
 	}
 }
@@ -37,13 +40,13 @@ func TestHoldAfterDeletionDoesNotMakeExpiredFootageLost(t *testing.T) {
 	c.storeFrames(stream.Frames(0, 30), 0, 1)
 	c.waitForRepair()
 	c.stopNode(2)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 0, 30)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 29)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 29)})
 	require.NoError(t, err)
 	c.restartNode(2, c.nodes[2].storeConfig.FS)
 	c.waitForRepair()
-	require.Equal(t, []State{StateExpired}, c.listStates(2, stream.Times(0, 29)))
+	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(2, stream.Times(0, 29)))
 	require.Zero(t, c.nodes[2].Status().UnavailableBytes)
 }
 
@@ -53,11 +56,11 @@ func TestOnlyCountedLossesExplainTheGapBetweenRuns(t *testing.T) {
 	second := first
 	second.Incarnation++
 	c := startCluster(t, 1, Config{GetBacklog: func(context.Context,
-		media.CameraID) Backlog {
-		return Backlog{ReportedAt: first.Time(9000)}
+		media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: first.Time(9000)}
 	}})
 	c.storeFrames(slices.Concat(first.Frames(0, 30), second.Frames(300, 330)), 0)
-	require.Equal(t, []State{StateSaved, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateUnknown, footage.StateSaved}, c.listStates(0, first.Times(0, 320)))
 
 	events := second.WithSeries(media.SeriesEvent).Frames(0, 3)
 	events[0].CaptureTime, events[0].Payload = first.Time(100)-1, media.Loss{Times: first.Times(30, 100), FrameCount: 70}.Encode()
@@ -65,30 +68,30 @@ func TestOnlyCountedLossesExplainTheGapBetweenRuns(t *testing.T) {
 	events[1].CaptureTime, events[1].Payload = first.Time(112)-1, media.Loss{Times: first.Times(100, 112)}.Encode()
 	events[2].CaptureTime, events[2].Payload = first.Time(300)-1, fmt.Appendf(nil, "idle:%d %d", first.Time(112), first.Time(300))
 	c.storeFrames(events, 0)
-	require.Equal(t, []State{StateSaved, StateLost, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
-	require.Equal(t, []State{StateUnknown}, c.listStates(0, first.Times(100, 300)))
-	require.Equal(t, []State{StateLost}, c.listStates(0, first.Times(40, 50)))
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateLost, footage.StateUnknown, footage.StateSaved}, c.listStates(0, first.Times(0, 320)))
+	require.Equal(t, []footage.State{footage.StateUnknown}, c.listStates(0, first.Times(100, 300)))
+	require.Equal(t, []footage.State{footage.StateLost}, c.listStates(0, first.Times(40, 50)))
 
 	for _, held := range []media.TimeRange{first.Times(40, 50), first.Times(200, 210)} {
-		_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+		_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
 		require.NoError(t, err)
 	}
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, second, 300, 330)
-	require.Equal(t, []State{StateLost, StateExpired, StateUnknown}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
+	require.Equal(t, []footage.State{footage.StateLost, footage.StateExpired, footage.StateUnknown}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
 }
 
 func TestHeldGapAndReportedBacklogAreNotExpired(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	backlog := Backlog{ReportedAt: stream.Time(9000), Pending: []media.TimeRange{stream.Times(300, 400)}}
-	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return backlog }})
+	backlog := footage.Backlog{ReportedAt: stream.Time(9000), Pending: []media.TimeRange{stream.Times(300, 400)}}
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) footage.Backlog { return backlog }})
 	c.storeFrames(stream.Frames(300, 330), 0)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 300, 330)
-	require.Equal(t, []State{StateUnknown, StateExpired, StateUnknown, StateNotUploaded}, c.listStates(0, stream.Times(100, 400)))
+	require.Equal(t, []footage.State{footage.StateUnknown, footage.StateExpired, footage.StateUnknown, footage.StateNotUploaded}, c.listStates(0, stream.Times(100, 400)))
 }
 
 func TestNodeThatFailsToAnswerCausesARetryableError(t *testing.T) {
@@ -96,11 +99,11 @@ func TestNodeThatFailsToAnswerCausesARetryableError(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 30), 0)
-	c.nodes[0].endpoints.summary.handle = func(context.Context, media.CameraID) (summaryResponse, error) {
+	c.nodes[0].endpoints.summary.Handle = func(context.Context, media.CameraID) (summaryResponse, error) {
 		return summaryResponse{}, errors.New("timeout")
 	}
 	_, err := c.nodes[0].Timeline(t.Context(), 1, stream.Times(0, 20))
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, footage.ErrUnavailable)
 }
 
 func TestBriefAbsenceOfBothHoldersRaisesNoAlarm(t *testing.T) {
@@ -112,7 +115,7 @@ func TestBriefAbsenceOfBothHoldersRaisesNoAlarm(t *testing.T) {
 	c.stopNode(0)
 	c.stopNode(1)
 	c.waitUntil("the footage is reported", func() bool { return c.nodes[2].Status().UnavailableBytes > 0 })
-	require.GreaterOrEqual(t, time.Since(stoppedAt), maxPartitionWait)
+	require.GreaterOrEqual(t, time.Since(stoppedAt), peercall.MaxPartitionWait)
 }
 
 func TestRunUploadedAgainByARestoredSpoolIsReplayedOnce(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -39,7 +41,7 @@ type modelFrame struct {
 	// stored is nil until the frame arrives.
 	stored  *media.Frame
 	arrival media.Timestamp
-	// mayBeDeleted is set once the frame has been expired and in no hold.
+	// MayBeDeleted is set once the frame has been expired and in no hold.
 	mayBeDeleted bool
 }
 
@@ -49,10 +51,10 @@ type model struct {
 	random  *rand.Rand
 	device  *modelDevice
 	cluster *testCluster
-	camera  atomic.Pointer[Camera]
+	camera  atomic.Pointer[footage.Camera]
 	frames  []modelFrame
 	periods map[string]time.Duration
-	holds   []Hold
+	holds   []retention.Hold
 	// isInDoubt is set from a restore or a clock step until its confirmation.
 	isInDoubt bool
 }
@@ -83,12 +85,12 @@ func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), device: newModelDevice(t, seed, origin), periods: map[string]time.Duration{}}
 	owner := m.device.owner
 	owner.OnFrame = m.storeFrame
-	m.camera.Store(&Camera{Group: modelGroups[0], CreatedAt: origin, FormerGroups: map[string]media.Timestamp{}})
+	m.camera.Store(&footage.Camera{Group: modelGroups[0], CreatedAt: origin, FormerGroups: map[string]media.Timestamp{}})
 	m.cluster = startCluster(t, 2, Config{
 		ReadClocks: m.device.clock.readClocks,
-		FindCamera: func(media.CameraID) (Camera, bool) { return *m.camera.Load(), true },
-		GetBacklog: func(context.Context, media.CameraID) Backlog {
-			return Backlog{ReportedAt: owner.ToClusterTime(owner.Status.Agent.SentAt), Pending: owner.Status.Agent.Pending}
+		FindCamera: func(media.CameraID) (footage.Camera, bool) { return *m.camera.Load(), true },
+		GetBacklog: func(context.Context, media.CameraID) footage.Backlog {
+			return footage.Backlog{ReportedAt: owner.ToClusterTime(owner.Status.Agent.SentAt), Pending: owner.Status.Agent.Pending}
 		},
 	}, disableCommitTimer)
 	m.device.clock.cluster = m.cluster
@@ -169,7 +171,7 @@ func (m *model) restartNodes() { m.cluster.restartAll() }
 func (m *model) setRetention() {
 	for _, group := range modelGroups {
 		m.periods[group] = time.Duration(m.random.IntN(4)) * time.Hour
-		require.NoError(m.t, m.cluster.nodes[0].SetRetention(m.t.Context(), RetentionRule{group, m.periods[group]}))
+		require.NoError(m.t, m.cluster.nodes[0].SetRetention(m.t.Context(), retention.Rule{Group: group, Period: m.periods[group]}))
 		m.markDeletable()
 	}
 }
@@ -187,7 +189,7 @@ func (m *model) moveCamera() {
 
 func (m *model) addHold() {
 	start := selectRandom(m, append(slices.Clone(m.device.captureTimes), m.device.trueTime()))
-	hold, err := m.cluster.nodes[0].AddHold(m.t.Context(), Hold{
+	hold, err := m.cluster.nodes[0].AddHold(m.t.Context(), retention.Hold{
 		CaseNumber: "1",
 		Cameras:    []media.CameraID{m.device.owner.Key.Camera},
 		TimeRange:  media.TimeRange{Start: start, End: start.Add(m.drawSeconds(20))},
@@ -207,7 +209,7 @@ func (m *model) releaseHold() {
 func (m *model) restoreOldBackup() {
 	restore, reentry := []control.Op{control.RestoreSchema.PutOp("", control.Restore{})}, []control.Op{control.Check("none", 0)}
 	for _, hold := range m.holds {
-		restore, reentry = append(restore, holdSchema.DeleteOp(hold.ID)), append(reentry, holdSchema.PutOp(hold.ID, hold))
+		restore, reentry = append(restore, retention.HoldSchema.DeleteOp(hold.ID)), append(reentry, retention.HoldSchema.PutOp(hold.ID, hold))
 	}
 	m.isInDoubt = true
 	for _, ops := range [][]control.Op{restore, reentry} {
@@ -226,7 +228,7 @@ func (m *model) restoreOldBackup() {
 
 func (m *model) stepClusterTime() {
 	m.isInDoubt = true
-	step := selectRandom(m, []time.Duration{maxClockStep / 2, time.Hour, 1000 * time.Hour, -time.Hour})
+	step := selectRandom(m, []time.Duration{retention.MaxClockStep / 2, time.Hour, 1000 * time.Hour, -time.Hour})
 	m.device.clock.advanceTime(0, step)
 	m.cluster.deleteExpired()
 	m.device.clock.advanceTime(0, -step)
@@ -250,7 +252,7 @@ func (m *model) markDeletable() {
 			age = m.device.trueTime().Sub(frame.arrival)
 		}
 		isKeptBy := func(group string) bool { return m.periods[group] == 0 || age+modelTolerance < m.periods[group] }
-		isHeldBy := func(hold Hold) bool { return isWellWithin(hold.TimeRange, captured) }
+		isHeldBy := func(hold retention.Hold) bool { return isWellWithin(hold.TimeRange, captured) }
 		if !m.isInDoubt && frame.stored != nil && !slices.ContainsFunc(frame.groups, isKeptBy) && !slices.ContainsFunc(m.holds, isHeldBy) {
 			frame.mayBeDeleted = true
 		}
@@ -278,7 +280,7 @@ func (m *model) checkOracle() {
 			}
 		}
 		for _, interval := range timeline {
-			isMisstated := interval.State == StateNeverCaptured || isPresent && !frame.isEstimated() && interval.State != StateSaved
+			isMisstated := interval.State == footage.StateNeverCaptured || isPresent && !frame.isEstimated() && interval.State != footage.StateSaved
 			if isMisstated && isWellWithin(interval.TimeRange, captured) {
 				m.t.Fatalf("frame %d, captured at %v (present: %t), is in %v", i, captured, isPresent, interval)
 			}
@@ -297,13 +299,13 @@ func (m *model) checkLossesAfterUpload() {
 		for _, interval := range timeline {
 			if frame.stored == nil && frame.hasClusterTime && isWellWithin(interval.TimeRange, m.device.captureTimes[i]) {
 				// Another run's estimated times can overlap the loss.
-				require.Contains(m.t, []State{StateLost, StateExpired, StateSaved}, interval.State, "frame %d in %v", i, interval)
+				require.Contains(m.t, []footage.State{footage.StateLost, footage.StateExpired, footage.StateSaved}, interval.State, "frame %d in %v", i, interval)
 			}
 		}
 	}
 }
 
-func (m *model) fetchTimeline() []Interval {
+func (m *model) fetchTimeline() []footage.Interval {
 	times := media.TimeRange{Start: m.device.owner.Origin, End: m.device.trueTime()}
 	timeline, err := m.cluster.nodes[1].Timeline(m.t.Context(), m.device.owner.Key.Camera, times)
 	require.NoError(m.t, err)

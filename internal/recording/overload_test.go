@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/recording/peercall"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -15,7 +16,7 @@ func (c *testCluster) overloadNode(index int) {
 	c.meshes.DelayHeartbeats(index, 700*time.Millisecond)
 	mux := c.meshes.Meshes[index].Mux()
 	// A pattern with a host takes precedence.
-	mux.HandleFunc("POST 127.0.0.1"+pathPrefix, func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("POST 127.0.0.1"+peercall.PathPrefix, func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(450 * time.Millisecond)
 		r.Host = ""
 		mux.ServeHTTP(w, r)

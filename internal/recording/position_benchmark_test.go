@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -17,15 +18,15 @@ import (
 func BenchmarkPositionSearch(b *testing.B) {
 	const cameraCount = 100_000
 	times := storetest.NewStream(1).Times(0, 10)
-	getBacklog := func(_ context.Context, camera media.CameraID) Backlog {
-		return Backlog{ReportedAt: times.End.Add(time.Hour) * media.Timestamp(camera%2)}
+	getBacklog := func(_ context.Context, camera media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: times.End.Add(time.Hour) * media.Timestamp(camera%2)}
 	}
 	c := startDividedCluster(b, "0av 0b 1av 1b 2av 2b", Config{InventoryInterval: time.Second, GetBacklog: getBacklog}, disableCommitTimer)
 	cameras := make([]media.CameraID, cameraCount)
 	for i := range cameras {
 		cameras[i] = media.CameraID(1 + i)
 		first := 2 * (i % 3)
-		c.records.byCamera.Store(cameras[i], &record.Record{Subclusters: record.Subclusters{Subcluster: c.nodes[first].getSubcluster()}})
+		c.records.byCamera.Store(cameras[i], &record.Record{Subclusters: record.Subclusters{Subcluster: c.nodes[first].peers.GetSubcluster()}})
 		stream := storetest.NewStream(cameras[i])
 		stream.PayloadSize = 8
 		for _, frame := range stream.Frames(0, 10*int(cameras[i]%2)) {

@@ -8,6 +8,9 @@ import (
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -33,41 +36,31 @@ func (s *Service) handleUnreadable(_ context.Context, request fixesRequest) (sto
 // searchPositions returns the responses of the nodes to request and what the archive adds, with the cameras whose positions
 // in scope neither could read. A node's search leaves out a disk that has failed or is stalled.
 func searchPositions[Request, Response any](
-	ctx context.Context, s *Service, e endpoint[Request, Response], request Request, scope fixesRequest, area Area,
+	ctx context.Context, s *Service, e peercall.Endpoint[Request, Response], request Request, scope fixesRequest, area Area,
 ) (map[mesh.NodeID]Response, archive.Positions, error) {
 	// A disk may stall or recover during the search, so the nodes are asked on both sides of it.
-	skipped := s.endpoints.unreadable.callNodes(ctx, listNodeIDs(s.listStorageNodes()), scope)
+	skipped := s.endpoints.unreadable.CallNodes(ctx, peercall.ListNodeIDs(s.ListStorageNodes()), scope)
 	responses, err := queryAllNodes(ctx, s, e, request)
 	if err != nil {
 		return nil, archive.Positions{}, err
 	}
 	nodes := slices.Collect(maps.Keys(responses))
-	for node, inventory := range s.endpoints.unreadable.callNodes(ctx, nodes, scope) {
-		skipped[node] = mergeInventories(skipped[node], inventory)
+	for node, inventory := range s.endpoints.unreadable.CallNodes(ctx, nodes, scope) {
+		skipped[node] = footage.MergeInventories(skipped[node], inventory)
 	}
 	archived, err := s.searchArchive(ctx, nodes, scope.Camera, area, scope.Times)
-	unsearched := mergeInventories(slices.Collect(maps.Values(skipped))...)
+	unsearched := footage.MergeInventories(slices.Collect(maps.Values(skipped))...)
 	if err != nil || len(unsearched) == 0 {
 		return responses, archived, err
 	}
-	for node, holdings := range s.endpoints.holdings.callNodes(ctx, nodes, scope) {
-		unsearched = subtractInventory(unsearched, subtractInventory(holdings.Inventory, skipped[node]))
+	for node, holdings := range s.endpoints.holdings.CallNodes(ctx, nodes, scope) {
+		unsearched = footage.SubtractInventory(unsearched, footage.SubtractInventory(holdings.Inventory, skipped[node]))
 	}
-	policy := s.buildPolicy()
-	for camera, spans := range scope.selectSpans(subtractInventory(unsearched, s.selectArchived(ctx, unsearched))) {
-		if len(removeExpired(spans, policy(camera))) > 0 && !slices.Contains(archived.Unreadable, camera) {
+	policy := s.BuildPolicy()
+	for camera, spans := range scope.selectSpans(footage.SubtractInventory(unsearched, s.SelectArchived(ctx, unsearched))) {
+		if len(retention.RemoveExpired(spans, policy(camera))) > 0 && !slices.Contains(archived.Unreadable, camera) {
 			archived.Unreadable = append(archived.Unreadable, camera)
 		}
 	}
 	return responses, archived, nil
-}
-
-func mergeInventories(inventories ...store.Inventory) store.Inventory {
-	merged := store.Inventory{}
-	for _, inventory := range inventories {
-		for camera, spans := range inventory {
-			merged[camera] = merged[camera].Add(spans...)
-		}
-	}
-	return merged
 }

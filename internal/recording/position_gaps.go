@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 
 	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
 )
 
 // PositionGap is the reason for which a search may lack positions that a camera has recorded.
@@ -40,25 +42,25 @@ type uploadClaim struct {
 	Overdue []media.TimeRange
 }
 
-func buildUploadClaim(camera media.CameraID, backlog Backlog, due media.TimeRange) uploadClaim {
+func buildUploadClaim(camera media.CameraID, backlog footage.Backlog, due media.TimeRange) uploadClaim {
 	claim := uploadClaim{Camera: camera, HasNoContact: max(backlog.ReportedAt, backlog.LastContact) < due.End}
 	if claim.HasNoContact || due.Start >= due.End {
 		return claim
 	}
-	for _, pending := range append(slices.Clip(backlog.Pending), media.TimeRange{Start: backlog.ReportedAt, End: allTimes.End}) {
+	for _, pending := range append(slices.Clip(backlog.Pending), media.TimeRange{Start: backlog.ReportedAt, End: footage.AllTimes.End}) {
 		if pending.Overlaps(due) {
-			claim.Overdue = append(claim.Overdue, intersectTimes(pending, due))
+			claim.Overdue = append(claim.Overdue, footage.IntersectTimes(pending, due))
 		}
 	}
 	return claim
 }
 
 // FindPositionGaps returns, for each of cameras that has one, the reason for which a search that starts after this call may lack its
-// positions within times. It leaves out the last backlogReportDelay, whose positions every camera is still uploading. It
+// positions within times. It leaves out the last BacklogReportDelay, whose positions every camera is still uploading. It
 // calls Config.GetBacklog for each camera.
 func (s *Service) FindPositionGaps(ctx context.Context, cameras []media.CameraID, times media.TimeRange) map[media.CameraID]PositionGap {
-	due := media.TimeRange{Start: times.Start, End: min(times.End, s.getClusterTime().Add(-backlogReportDelay))}
-	locator, own := s.newFootageLocator(), s.getSubcluster()
+	due := media.TimeRange{Start: times.Start, End: min(times.End, s.GetClusterTime().Add(-footage.BacklogReportDelay))}
+	locator, own := s.NewFootageLocator(), s.peers.GetSubcluster()
 	requests := map[control.SubclusterID]positionGapRequest{}
 	for _, camera := range cameras {
 		if registration, _ := s.config.FindCamera(camera); times.End <= registration.CreatedAt {
@@ -66,12 +68,12 @@ func (s *Service) FindPositionGaps(ctx context.Context, cameras []media.CameraID
 		}
 		// That subcluster asks the others that the record lists.
 		subcluster := own
-		if listed := locator.listSubclusters(camera); len(listed) > 0 && !slices.Contains(listed, own) {
+		if listed := locator.ListSubclusters(camera); len(listed) > 0 && !slices.Contains(listed, own) {
 			subcluster = listed[int(camera)%len(listed)]
 		}
 		requests[subcluster] = positionGapRequest{times, append(requests[subcluster].Cameras, buildUploadClaim(camera, s.config.GetBacklog(ctx, camera), due))}
 	}
-	responses, errs := s.endpoints.positionGaps.callEach(ctx, requests)
+	responses, errs := s.endpoints.positionGaps.CallEach(ctx, requests)
 	gaps := map[media.CameraID]PositionGap{}
 	for _, response := range responses {
 		maps.Copy(gaps, response)
@@ -89,7 +91,7 @@ type positionGapFinder struct {
 	service    *Service
 	times      media.TimeRange
 	observedAt media.Timestamp
-	getExcerpt func(media.CameraID) excerpt
+	getExcerpt func(media.CameraID) footage.Excerpt
 	// fetchReportedTimes is Service.fetchReportedTimes, once.
 	fetchReportedTimes func() map[media.CameraID][]media.TimeRange
 	// unreachable are the nodes of the whole cluster that are.
@@ -102,7 +104,7 @@ func (s *Service) handlePositionGaps(ctx context.Context, request positionGapReq
 		cameras[i] = claim.Camera
 	}
 	finder := positionGapFinder{
-		service: s, times: request.Times, observedAt: s.latest.Load().catalog.ObservedAt, getExcerpt: s.fetchExcerpts(ctx, cameras...),
+		service: s, times: request.Times, observedAt: s.GetView().Catalog.ObservedAt, getExcerpt: s.FetchExcerpts(ctx, cameras...),
 		fetchReportedTimes: sync.OnceValue(func() map[media.CameraID][]media.TimeRange { return s.fetchReportedTimes(ctx, request.Times) }),
 		unreachable:        control.FilterNodes(s.nodes.List(), func(node control.NodeInfo) bool { return !s.config.Mesh.IsReachable(node.ID) }),
 	}
@@ -132,26 +134,26 @@ func (f *positionGapFinder) findGap(ctx context.Context, claim uploadClaim) Posi
 	known := f.getExcerpt(camera)
 	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
 	fetchArchived := sync.OnceValue(func() archive.Summary {
-		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})
+		summary, _ := s.FetchSummary(ctx, 0, driver.CoverageQuery{Camera: camera, Times: times, HidesExpired: true})
 		return summary
 	})
 	hasExpired := func(before media.Timestamp) bool {
-		return times.Start < before && len(subtractRanges(times, listTimesBefore(before), s.listKeptTimes(camera))) > 0
+		return times.Start < before && len(footage.SubtractRanges(times, footage.ListTimesBefore(before), s.ListKeptTimes(camera))) > 0
 	}
 	switch {
 	case hasExpired(known.ExpiredBefore),
-		s.mayBeArchived(camera) && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
+		s.mayBeArchived(camera) && hasExpired(s.GetHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
 		return PositionsExpired
 	case claim.HasNoContact:
 		return PositionsNoContact
-	case known.isPartial:
+	case known.IsPartial:
 		return PositionsUnavailable
 	}
 	// A report has the times of whole spool segments, of which most may be stored.
 	var reported []media.TimeRange
 	if len(claim.Overdue) > 0 {
 		reported = f.fetchReportedTimes()[camera]
-		if len(subtractRanges(times, claim.Overdue, slices.Concat(reported, listSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
+		if len(footage.SubtractRanges(times, claim.Overdue, slices.Concat(reported, footage.ListSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
 			return PositionsNotUploaded
 		}
 	}
@@ -162,31 +164,31 @@ func (f *positionGapFinder) findGap(ctx context.Context, claim uploadClaim) Posi
 // camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames, or if both members
 // are unreachable. While the key was shared, another device than the one that reports may have what is not stored.
 func (f *positionGapFinder) findLoss(
-	ctx context.Context, camera media.CameraID, known excerpt, reported []media.TimeRange, fetchArchived func() archive.Summary,
+	ctx context.Context, camera media.CameraID, known footage.Excerpt, reported []media.TimeRange, fetchArchived func() archive.Summary,
 ) PositionGap {
 	s, times := f.service, f.times
 	registration, _ := s.config.FindCamera(camera)
-	sharedKeyTimes := listTimesBefore(registration.SharedKeyEnd)
+	sharedKeyTimes := footage.ListTimesBefore(registration.SharedKeyEnd)
 	var archived archive.Summary
-	cataloged := listTimesBefore(cmp.Or(f.observedAt, allTimes.End).Add(-backlogReportDelay))
-	if s.mayBeArchived(camera) && len(subtractRanges(times, cataloged, slices.Concat(reported, listSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
+	cataloged := footage.ListTimesBefore(cmp.Or(f.observedAt, footage.AllTimes.End).Add(-footage.BacklogReportDelay))
+	if s.mayBeArchived(camera) && len(footage.SubtractRanges(times, cataloged, slices.Concat(reported, footage.ListSpanTimes(known.Readable, media.SeriesMain)))) > 0 {
 		archived = fetchArchived()
 	}
 	readable := archived.Camera.Spans.Add(known.Readable...)
-	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
-		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(known.Missing...), media.SeriesMain), sharedKeyTimes)
-	if s.hasPairWithin(camera, f.unreachable) {
+	candidates := slices.Concat(footage.ClassifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).Holes,
+		footage.ListSpanTimes(readable, media.SeriesEvent), footage.ListSpanTimes(archived.Lost.Add(known.Missing...), media.SeriesMain), sharedKeyTimes)
+	if s.HasPairWithin(camera, f.unreachable) {
 		candidates = append(candidates, times)
 	}
-	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, slices.Concat(reported, listSpanTimes(readable, media.SeriesMain)))) == 0 {
+	if !slices.ContainsFunc(candidates, times.Overlaps) || len(footage.SubtractRanges(times, candidates, slices.Concat(reported, footage.ListSpanTimes(readable, media.SeriesMain)))) == 0 {
 		return ""
 	}
 	switch timeline, err := s.Timeline(ctx, camera, times); {
-	case err != nil || len(listTimes(timeline, StateUnavailable)) > 0:
+	case err != nil || len(footage.ListTimes(timeline, footage.StateUnavailable)) > 0:
 		return PositionsUnavailable
-	case len(listTimes(timeline, StateLost)) > 0:
+	case len(footage.ListTimes(timeline, footage.StateLost)) > 0:
 		return PositionsLost
-	case slices.ContainsFunc(listTimes(timeline, StateUnknown), sharedKeyTimes[0].Overlaps):
+	case slices.ContainsFunc(footage.ListTimes(timeline, footage.StateUnknown), sharedKeyTimes[0].Overlaps):
 		return PositionsNoContact
 	}
 	return ""

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -28,7 +31,7 @@ func TestPositionsAreMergedAcrossNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Sighting{{First: fixes[0], Last: fixes[2]}}, sightings)
 	_, err = c.nodes[2].FindCameras(t.Context(), Area{North: 91}, first.Times(0, 35))
-	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.ErrorIs(t, err, footage.ErrInvalidArgument)
 }
 
 func TestQueryIsRepeatedToNodesThatAreBrieflyUnreachable(t *testing.T) {
@@ -36,12 +39,12 @@ func TestQueryIsRepeatedToNodesThatAreBrieflyUnreachable(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
 	c.waitForRepair()
-	var query endpoint[int, int]
+	var query peercall.Endpoint[int, int]
 	for _, node := range c.nodes {
 		var callCount atomic.Int32
-		query = registerEndpoint(node.Service, "test", waitTimeout, func(context.Context, int) (int, error) {
+		query = peercall.RegisterEndpoint(node.peers, "test", waitTimeout, func(context.Context, int) (int, error) {
 			if callCount.Add(1) == 1 {
-				return 0, errUnreachable
+				return 0, peercall.ErrUnreachable
 			}
 			return 1, nil
 		})
@@ -51,7 +54,7 @@ func TestQueryIsRepeatedToNodesThatAreBrieflyUnreachable(t *testing.T) {
 	c.stopNode(0)
 	c.stopNode(1)
 	_, err = queryAllNodes(t.Context(), c.nodes[2].Service, query, 0)
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, footage.ErrUnavailable)
 }
 
 func TestSightingsAreRankedByClosestApproach(t *testing.T) {
@@ -76,18 +79,18 @@ func TestPositionGapFollowsTheCameraReport(t *testing.T) {
 		return media.TimeRange{Start: now.Add(start), End: now.Add(end)}
 	}
 	tests := []struct {
-		backlog  Backlog
+		backlog  footage.Backlog
 		expected PositionGap
 	}{
-		{Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-time.Second, 0)}}, ""},
-		{Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-time.Hour, -2*time.Minute)}}, ""},
-		{Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-30*time.Second, 0)}}, PositionsNotUploaded},
-		{Backlog{ReportedAt: now.Add(-30 * time.Second)}, PositionsNoContact},
-		{Backlog{}, PositionsNoContact},
+		{footage.Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-time.Second, 0)}}, ""},
+		{footage.Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-time.Hour, -2*time.Minute)}}, ""},
+		{footage.Backlog{ReportedAt: now, Pending: []media.TimeRange{newRange(-30*time.Second, 0)}}, PositionsNotUploaded},
+		{footage.Backlog{ReportedAt: now.Add(-30 * time.Second)}, PositionsNoContact},
+		{footage.Backlog{}, PositionsNoContact},
 	}
 	c := startCluster(t, 1, Config{
-		GetBacklog: func(_ context.Context, camera media.CameraID) Backlog { return tests[camera].backlog },
-		ReadClocks: func() ClockReading { return ClockReading{ClusterTime: now} },
+		GetBacklog: func(_ context.Context, camera media.CameraID) footage.Backlog { return tests[camera].backlog },
+		ReadClocks: func() retention.ClockReading { return retention.ClockReading{ClusterTime: now} },
 	})
 	for index, test := range tests {
 		require.Equal(t, test.expected, c.nodes[0].FindPositionGap(t.Context(), media.CameraID(index), newRange(-time.Minute, time.Minute)), index)
@@ -97,7 +100,9 @@ func TestPositionGapFollowsTheCameraReport(t *testing.T) {
 func TestPositionsLostOnTheCameraAreAGap(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	c := startCluster(t, 2, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: stream.Time(9000)} }})
+	c := startCluster(t, 2, Config{GetBacklog: func(context.Context, media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: stream.Time(9000)}
+	}})
 	// The sequences show the first loss. Only an event shows the one at the end of the run.
 	events := stream.WithSeries(media.SeriesEvent).Frames(0, 1)
 	events[0].CaptureTime, events[0].Payload = stream.Time(200)-1, media.Loss{Times: stream.Times(130, 200), FrameCount: 70}.Encode()
@@ -113,7 +118,7 @@ func TestPositionsLostOnTheCameraAreAGap(t *testing.T) {
 }
 
 func TestCameraThatHasNeverConnectedMayHavePositions(t *testing.T) {
-	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return Camera{HasUnusedKey: true}, true }})
+	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (footage.Camera, bool) { return footage.Camera{HasUnusedKey: true}, true }})
 	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, storetest.NewStream(1).Times(0, 100)))
 }
 

@@ -11,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage/footagetest"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -58,8 +60,8 @@ func TestNodeThatReturnsWithinTheRepairDelayCausesNoCopy(t *testing.T) {
 	c.storeFrames(stream.Frames(50, 100), 0, 1)
 	c.stopNode(0)
 	for range 3 {
-		c.waitForStatus(func(status Status) bool {
-			return !status.RepairComplete && status.UnderReplicatedBytes == collectSpans(stream.Frames(0, 100)).Bytes() &&
+		c.waitForStatus(func(status repair.Status) bool {
+			return !status.RepairComplete && status.UnderReplicatedBytes == footagetest.CollectSpans(stream.Frames(0, 100)).Bytes() &&
 				status.RepairProgress == 0 && !status.Nodes[0].Reachable && !status.Nodes[0].Evacuated
 		})
 	}
@@ -85,58 +87,10 @@ func TestDrainingNodesAreEvacuated(t *testing.T) {
 	}
 }
 
-func TestTargetSelection(t *testing.T) {
-	t.Parallel()
-	stream := storetest.NewStream(1)
-	newNode := func(id control.NodeID, domain string, disk store.DiskStatus) *nodeState {
-		return &nodeState{info: control.NodeInfo{ID: id, FailureDomain: domain}, isPresent: true, disks: []store.DiskStatus{disk}}
-	}
-	free := store.DiskStatus{FreeBytes: 1 << 40}
-	nodes := []*nodeState{newNode(1, "a", free), newNode(2, "a", free), newNode(3, "b", free), newNode(4, "b", free),
-		newNode(5, "c", store.DiskStatus{Full: true})}
-	countTargets := func(avoided map[mesh.NodeID]bool) map[mesh.NodeID]int {
-		counts := map[mesh.NodeID]int{}
-		for camera := range media.CameraID(1000) {
-			counts[selectTarget(nodes, nodes[0], avoided, camera, stream.Sequences(10, 20)).ID]++
-		}
-		return counts
-	}
-	require.InDeltaMapValues(t, map[mesh.NodeID]int{3: 500, 4: 500}, countTargets(nil), 60)
-	require.Equal(t, map[mesh.NodeID]int{2: 1000}, countTargets(map[mesh.NodeID]bool{3: true, 4: true}))
-	nodes[3].current = store.Inventory{}
-	for camera := range media.CameraID(1000) {
-		nodes[3].current[camera] = collectSpans(stream.Frames(9, 10))
-	}
-	require.Equal(t, map[mesh.NodeID]int{4: 1000}, countTargets(nil))
-}
-
-func TestDaysLeftFollowsNetGrowth(t *testing.T) {
-	t.Parallel()
-	var growth growthEstimator
-	now, bytes := time.Now(), int64(0)
-	recordFor := func(duration time.Duration, bytesPerMinute int64) {
-		for range duration / time.Minute {
-			now, bytes = now.Add(time.Minute), bytes+bytesPerMinute
-			growth.addSample(now, bytes)
-		}
-	}
-	recordFor(3*time.Minute, 1000)
-	require.Nil(t, growth.estimateDaysLeft(1, true), "the window is too short to average out deletions")
-	require.InDelta(t, 2, *growth.estimateDaysLeft(2*24*60*1000, false), 0.001)
-	recordFor(25*time.Hour, 0)
-	require.Nil(t, growth.estimateDaysLeft(1, true))
-
-	newNode := func(freeBytes int64) *nodeState {
-		return &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: freeBytes}}}
-	}
-	require.EqualValues(t, 140, computeCapacity([]*nodeState{newNode(100), newNode(100), newNode(100)}, 20))
-	require.EqualValues(t, 30, computeCapacity([]*nodeState{newNode(1000), newNode(10), newNode(20)}, 0), "two copies need two nodes")
-}
-
 func FuzzReadFrame(f *testing.F) {
 	f.Add(new(storetest.NewStream(1).Frame(9)).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if frame, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil {
+		if frame, err := peercall.ReadFrame(bufio.NewReader(bytes.NewReader(data))); err == nil {
 			require.Equal(t, data[:frame.EncodedSize()], frame.Append(nil))
 		}
 	})

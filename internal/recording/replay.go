@@ -8,8 +8,10 @@ import (
 	"math"
 	"time"
 
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 )
@@ -39,11 +41,11 @@ func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media
 		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
 		defer cancel()
 		if s.pacer.waitForBytes(waitCtx, replayStartCost) != nil {
-			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node has no capacity for another replay", ErrBusy)))
+			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node has no capacity for another replay", footage.ErrBusy)))
 			return
 		}
 		if s.replaySlots.Acquire(waitCtx, 1) != nil {
-			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node runs its limit of %d replays", ErrBusy, s.config.MaxReplays)))
+			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node runs its limit of %d replays", footage.ErrBusy, s.config.MaxReplays)))
 			return
 		}
 		defer s.replaySlots.Release(1)
@@ -58,7 +60,7 @@ type replay struct {
 	camera   media.CameraID
 	series   media.Series
 	priority store.Priority
-	// isOptional limits the gaps to those of coverage.isTrackGap. It is always set beside another series.
+	// isOptional limits the gaps to those of coverage.IsTrackGap. It is always set beside another series.
 	isOptional bool
 	// reportStart tells other replays that this one no longer waits for its first frames.
 	reportStart func()
@@ -70,7 +72,7 @@ type replay struct {
 	times       media.TimeRange
 	reportsGaps bool
 	// gaps are those not yet yielded, sorted by time.
-	gaps []Interval
+	gaps []footage.Interval
 	// yieldedUntil is the time up to which the current span has been yielded.
 	yieldedUntil media.Timestamp
 	// nextSequence keeps two ranges that share a GOP from yielding its frames twice.
@@ -82,7 +84,7 @@ type replay struct {
 func (r *replay) readRanges(ctx context.Context, ranges []media.TimeRange) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		r.yield = yield
-		spans := r.coverage.readable.Overlapping(r.series.Sequences())
+		spans := r.coverage.Readable.Overlapping(r.series.Sequences())
 		for index := 0; index < len(spans); index++ {
 			for _, r.times = range ranges {
 				if !spans[index].Time.Overlaps(r.times) || r.isStopped {
@@ -107,7 +109,7 @@ func (r *replay) waitForStartingReplays() {
 
 func (r *replay) yieldItem(item Item) { r.isStopped = r.isStopped || !r.yield(item, nil) }
 
-func (r *replay) yieldGap(gap Interval) {
+func (r *replay) yieldGap(gap footage.Interval) {
 	r.yieldItem(Item{Gap: &gap, GapTrack: r.series.FirstTrack()})
 }
 
@@ -125,9 +127,9 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 	if span.Time.Start >= r.times.Start || span.Sequences.Start.Series() == media.SeriesEvent {
 		return store.SeekPoint{Sequence: span.Sequences.Start}, nil
 	}
-	point, isComplete := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, r.times.Start})
+	point, isComplete := r.service.findSeekPoint(ctx, r.coverage, driver.SeekRequest{Camera: r.camera, Sequences: span.Sequences, Target: r.times.Start})
 	if !isComplete && (point.Sequence == 0 || !point.IsKeyframe && span.HasVideo()) {
-		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
+		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", footage.ErrUnavailable, r.times.Start))
 	}
 	// If only positions follow, no picture needs the keyframe.
 	point.Sequence, point.IsKeyframe = max(point.Sequence, span.Sequences.Start), point.IsKeyframe && span.Video.End > r.times.Start
@@ -172,7 +174,7 @@ func (r *replay) findEarlierKeyframe(ctx context.Context, spans store.SpanSet, l
 			index == last && !r.startsWithinGOP(ctx, next) {
 			break
 		}
-		point, _ = r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, previous.Sequences, previous.Time.End})
+		point, _ = r.service.findSeekPoint(ctx, r.coverage, driver.SeekRequest{Camera: r.camera, Sequences: previous.Sequences, Target: previous.Time.End})
 	}
 	return index, point
 }
@@ -183,7 +185,7 @@ func (r *replay) startsWithinGOP(ctx context.Context, span store.Span) bool {
 	if span.Video.Start < r.times.Start {
 		return r.times.Start <= span.Video.End
 	}
-	first, _ := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, span.Video.Start})
+	first, _ := r.service.findSeekPoint(ctx, r.coverage, driver.SeekRequest{Camera: r.camera, Sequences: span.Sequences, Target: span.Video.Start})
 	return !first.IsKeyframe
 }
 
@@ -226,7 +228,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 			continue
 		}
 		if retryCount == maxReadRetries {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return fmt.Errorf("%w: %w", footage.ErrUnavailable, err)
 		}
 		_ = wait.Sleep(ctx, firstRetryPause<<retryCount) // refreshCoverage reports the end of ctx
 		retryCount++
@@ -237,16 +239,16 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 	return nil
 }
 
-// refreshCoverage fails if a partition has begun since the replay did and outlasts maxPartitionWait, so
+// refreshCoverage fails if a partition has begun since the replay did and outlasts MaxPartitionWait, so
 // that the client continues on another node and does not take the rest for a gap.
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
-	ctx = r.service.outages.includeSuspects(ctx)
+	ctx = r.service.peers.IncludeSuspects(ctx)
 	if r.coverage.isPartitioned {
 		r.coverage, err = r.service.fetchCoverage(ctx, r.coverage.query)
 		return err
 	}
 	if r.coverage, err = r.service.waitForCoverage(ctx, r.coverage.query); err == nil && r.coverage.isPartitioned {
-		return fmt.Errorf("%w: this node lost contact with the holders", ErrUnavailable)
+		return fmt.Errorf("%w: this node lost contact with the holders", footage.ErrUnavailable)
 	}
 	return err
 }
@@ -262,13 +264,13 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 	}
 	for index, holder := range holders {
 		if index == len(holders)-1 {
-			ctx = r.service.outages.includeSuspects(ctx)
+			ctx = r.service.peers.IncludeSuspects(ctx)
 		}
 		if request.FromArchive = holder == archiveHolder; request.FromArchive {
 			holder = r.coverage.archiveReader
 		}
 		if err = r.service.readFromHolder(ctx, holder, request, frameLimit, visit); err != nil && ctx.Err() == nil {
-			r.service.metrics.holderErrors.Inc()
+			r.service.holderErrors.Inc()
 		}
 		if request.Sequences.Start > first {
 			return nil
@@ -281,19 +283,19 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 // began, and advances request past them.
 func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
 	skipped := store.Span{Sequences: request.Sequences, Time: media.TimeRange{Start: r.yieldedUntil, End: span.Time.End}}
-	if remaining := r.coverage.readable.Overlapping(request.Sequences); len(remaining) > 0 {
+	if remaining := r.coverage.Readable.Overlapping(request.Sequences); len(remaining) > 0 {
 		skipped.Sequences.End, skipped.Time.End = remaining[0].Sequences.Start, remaining[0].Time.Start
 	}
 	request.Sequences.Start, skipped.Video = skipped.Sequences.End, skipped.Time
-	times := intersectTimes(skipped.Time, r.times)
+	times := footage.IntersectTimes(skipped.Time, r.times)
 	if !r.reportsGaps || times.Start == times.End {
 		return
 	}
 	// The frames were stored, so the camera no longer has them.
 	c := *r.coverage
-	c.readable, c.backlog = nil, Backlog{ReportedAt: times.End.Add(backlogReportDelay)}
-	c.missing = r.service.removeDeleted(r.camera, store.SpanSet{skipped}, r.service.buildPastExpiry(&c), allTimes.End)
-	for _, gap := range c.buildTimeline(times, r.series) {
+	c.Readable, c.Backlog = nil, footage.Backlog{ReportedAt: times.End.Add(footage.BacklogReportDelay)}
+	c.Missing = r.service.RemoveDeleted(r.camera, store.SpanSet{skipped}, r.service.buildPastExpiry(&c), footage.AllTimes.End)
+	for _, gap := range c.BuildTimeline(times, r.series) {
 		r.yieldGapsBefore(gap.Start)
 		r.yieldGap(gap)
 	}

@@ -8,16 +8,8 @@ import (
 	"sync"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
 )
-
-// selectSeries returns the series that a request names, or the main series if it names none. The timeline
-// of the answer is that of primary, the lowest of them.
-func selectSeries(requested []media.Series) (selected media.SeriesSet, primary media.Series) {
-	if len(requested) == 0 {
-		return media.NewSeriesSet(media.SeriesMain), media.SeriesMain
-	}
-	return media.NewSeriesSet(requested...), slices.Min(requested)
-}
 
 // readSeries is Replay without admission control.
 func (r *replay) readSeries(ctx context.Context, times media.TimeRange, requested ...media.Series) iter.Seq2[Item, error] {
@@ -42,9 +34,9 @@ func (r *replay) readSeries(ctx context.Context, times media.TimeRange, requeste
 
 // listSources returns the items of each requested series.
 func (r *replay) listSources(
-	ctx context.Context, times media.TimeRange, timeline []Interval, requested []media.Series,
+	ctx context.Context, times media.TimeRange, timeline []footage.Interval, requested []media.Series,
 ) (sources []iter.Seq2[Item, error]) {
-	selected, primary := selectSeries(requested)
+	selected, primary := footage.SelectSeries(requested)
 	for series := range media.Series(media.SeriesCount) {
 		if !selected.Contains(series) {
 			continue
@@ -53,26 +45,17 @@ func (r *replay) listSources(
 		source.series, source.duplicates = series, newDuplicateFilter(r.coverage, series, times)
 		source.reportsGaps, source.gaps = true, slices.Clone(timeline)
 		if series != primary {
-			source.isOptional, source.gaps = true, r.coverage.buildTimeline(times, series)
+			source.isOptional, source.gaps = true, r.coverage.BuildTimeline(times, series)
 			if series == media.SeriesLow {
-				ranges = listTimes(timeline, StateLowRate)
+				ranges = footage.ListTimes(timeline, footage.StateLowRate)
 			}
 		}
-		source.gaps = slices.DeleteFunc(source.gaps, func(interval Interval) bool {
-			return interval.State == StateSaved || source.isOptional && !r.coverage.isTrackGap(series, interval)
+		source.gaps = slices.DeleteFunc(source.gaps, func(interval footage.Interval) bool {
+			return interval.State == footage.StateSaved || source.isOptional && !r.coverage.IsTrackGap(series, interval)
 		})
 		sources = append(sources, source.readRanges(ctx, ranges))
 	}
 	return sources
-}
-
-func listTimes(timeline []Interval, state State) (ranges []media.TimeRange) {
-	for _, interval := range timeline {
-		if interval.State == state {
-			ranges = append(ranges, interval.TimeRange)
-		}
-	}
-	return ranges
 }
 
 func (i *Item) startTime() media.Timestamp {

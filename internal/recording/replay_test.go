@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -23,7 +25,7 @@ func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
 	for index := range c.nodes {
 		frames, gaps := c.collectReplay(index, stream.Times(27, 85))
 		require.Equal(t, slices.Concat(stream.Frames(20, 50), stream.Frames(63, 85)), frames)
-		require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(48) + 1, End: stream.Time(63)}, StateNotUploaded}}, gaps)
+		require.Equal(t, []footage.Interval{{TimeRange: media.TimeRange{Start: stream.Time(48) + 1, End: stream.Time(63)}, State: footage.StateNotUploaded}}, gaps)
 	}
 	frames, _ := c.collectReplay(0, stream.Times(65, 72))
 	require.Equal(t, stream.Frames(65, 72), frames, "the keyframe is not uploaded")
@@ -64,19 +66,19 @@ func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
 		return Item{}, nil
 	}
 	_, err := readFirst(stream.Times(5, 5))
-	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.ErrorIs(t, err, footage.ErrInvalidArgument)
 	item, err := readFirst(stream.Times(0, 30))
 	require.NoError(t, err)
-	require.Equal(t, &Interval{stream.Times(0, 5), StateNotUploaded}, item.Gap)
+	require.Equal(t, &footage.Interval{TimeRange: stream.Times(0, 5), State: footage.StateNotUploaded}, item.Gap)
 }
 
 func TestBacklogReportSeparatesNeverCapturedFromNotUploaded(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog {
-		return Backlog{ReportedAt: stream.Time(500), IdleSince: stream.Time(200), Pending: []media.TimeRange{stream.Times(100, 200)}}
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: stream.Time(500), IdleSince: stream.Time(200), Pending: []media.TimeRange{stream.Times(100, 200)}}
 	}})
-	require.Equal(t, []State{StateUnknown, StateNotUploaded, StateNeverCaptured, StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
+	require.Equal(t, []footage.State{footage.StateUnknown, footage.StateNotUploaded, footage.StateNeverCaptured, footage.StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
 }
 
 func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
@@ -91,7 +93,7 @@ func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
 		}
 	}
 	require.Len(t, errs, 1)
-	require.ErrorIs(t, errs[0], ErrBusy)
+	require.ErrorIs(t, errs[0], footage.ErrBusy)
 	_, gaps := c.collectReplay(0, times)
 	require.Len(t, gaps, 1)
 }
@@ -126,7 +128,7 @@ func TestFramesCorruptOnEveryHolderAreLost(t *testing.T) {
 	}
 	frames, gaps := c.collectReplay(0, stream.Times(0, 35))
 	require.Equal(t, slices.Concat(stream.Frames(0, 10), stream.Frames(20, 35)), frames)
-	require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(9) + 1, End: stream.Time(19) + 1}, StateLost}}, gaps)
+	require.Equal(t, []footage.Interval{{TimeRange: media.TimeRange{Start: stream.Time(9) + 1, End: stream.Time(19) + 1}, State: footage.StateLost}}, gaps)
 }
 
 func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
@@ -137,11 +139,11 @@ func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
 	c.waitForRepair()
 	c.stopNode(0)
-	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(2, times), "one absent node hides nothing")
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateNotUploaded}, c.listStates(2, times), "one absent node hides nothing")
 	c.stopNode(1)
-	require.Equal(t, []State{StateUnavailable}, c.listStates(2, times))
+	require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(2, times))
 	_, err := c.nodes[2].ListFixes(t.Context(), 1, times)
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, footage.ErrUnavailable)
 
 	// Now no running process has ever seen the footage, and its only copy is on the absent node.
 	c.stopNode(2)
@@ -149,10 +151,10 @@ func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
 	c.restartNode(2, c.nodes[2].storeConfig.FS)
 	c.waitForRepair()
 	for index := 1; index <= 2; index++ {
-		require.Equal(t, []State{StateUnavailable}, c.listStates(index, times))
+		require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(index, times))
 	}
 	c.restartNode(0, c.nodes[0].storeConfig.FS)
-	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(1, times))
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateNotUploaded}, c.listStates(1, times))
 }
 
 func TestPartitionedNodeWithholdsAnIncompleteAnswer(t *testing.T) {
@@ -162,7 +164,7 @@ func TestPartitionedNodeWithholdsAnIncompleteAnswer(t *testing.T) {
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
 	c.stopNode(0)
 	c.stopNode(1)
-	ctx, cancel := context.WithTimeout(t.Context(), maxPartitionWait/2)
+	ctx, cancel := context.WithTimeout(t.Context(), peercall.MaxPartitionWait/2)
 	defer cancel()
 	_, err := c.nodes[2].Timeline(ctx, 1, stream.Times(0, 45))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -181,7 +183,7 @@ func TestReplayFailsWhenItsNodeIsPartitionedMidway(t *testing.T) {
 			c.stopNode(1)
 		}
 	}
-	require.ErrorIs(t, lastError, ErrUnavailable)
+	require.ErrorIs(t, lastError, footage.ErrUnavailable)
 }
 
 func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
@@ -197,7 +199,7 @@ func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
 		if lastError = err; c.nodes[0].stop != nil {
 			c.stopNode(0)
 			c.stopNode(1)
-			time.AfterFunc(maxPartitionWait/2, cancel)
+			time.AfterFunc(peercall.MaxPartitionWait/2, cancel)
 		}
 	}
 	require.ErrorIs(t, lastError, context.Canceled)

@@ -8,8 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 )
@@ -59,7 +62,7 @@ func (s *Service) runFixSampler(ctx context.Context) {
 	var copies sync.WaitGroup
 	defer copies.Wait()
 	for count := 1; wait.Sleep(ctx, fixSampleInterval) == nil; count++ {
-		fixes := sampler.selectFixes(s.getClusterTime(), s.config.ListDeferredFixes())
+		fixes := sampler.selectFixes(s.GetClusterTime(), s.config.ListDeferredFixes())
 		s.config.Store.ReportedFixes().AddFixes(fixes)
 		if uncopied = append(uncopied, fixes...); count%samplesPerCopy == 0 && len(uncopied) > 0 {
 			batch := uncopied
@@ -75,13 +78,13 @@ func (s *Service) copyFixes(ctx context.Context, fixes []Fix) {
 	targets := slices.DeleteFunc(s.nodes.ListSubclusterOf(s.self), func(node control.NodeInfo) bool { return node.ID == s.self || !node.IsServing() })
 	rank := func(node control.NodeInfo) int {
 		state := s.config.Mesh.GetNodeState(node.ID)
-		return computeRank(state.Reachable, state.Health.IsWritable(), node.GetDomain() != self.GetDomain(), !node.Movable)
+		return peercall.ComputeRank(state.Reachable, state.Health.IsWritable(), node.GetDomain() != self.GetDomain(), !node.Movable)
 	}
 	slices.SortFunc(targets, func(a, b control.NodeInfo) int {
-		return cmp.Or(rank(b)-rank(a), cmp.Compare(scoreDelegate(s.self, a.ID), scoreDelegate(s.self, b.ID)))
+		return cmp.Or(rank(b)-rank(a), cmp.Compare(peercall.ScoreDelegate(s.self, a.ID), peercall.ScoreDelegate(s.self, b.ID)))
 	})
 	for _, target := range targets[:min(len(targets), 2)] {
-		if _, err := s.endpoints.copyFixes.callNode(ctx, target.ID, fixes); err == nil {
+		if _, err := s.endpoints.copyFixes.CallNode(ctx, target.ID, fixes); err == nil {
 			return
 		}
 	}
@@ -101,27 +104,27 @@ func (s *Service) runFixMaintenance(ctx context.Context) {
 
 // deleteObsoleteFixes deletes the fixes that have expired, and those whose footage the nodes now hold in two copies.
 func (s *Service) deleteObsoleteFixes(ctx context.Context) error {
-	view, policy := s.latest.Load(), store.Policy(func(media.CameraID) store.Expiry { return store.Expiry{} })
-	if s.rules.Len() > 0 && len(s.config.Store.ReportedFixes().ListTimes(allTimes)) > 0 {
-		if loaded, err := s.loadDeletionPolicy(ctx); err == nil {
+	view, policy := s.GetView(), store.Policy(func(media.CameraID) store.Expiry { return store.Expiry{} })
+	if s.HasRules() && len(s.config.Store.ReportedFixes().ListTimes(footage.AllTimes)) > 0 {
+		if loaded, err := s.LoadDeletionPolicy(ctx); err == nil {
 			policy = loaded // Without a quorum, nothing expires.
 		}
 	}
 	listUploaded := func(camera media.CameraID) []media.TimeRange {
-		if !view.status.RepairComplete {
+		if !view.Status.RepairComplete {
 			return nil
 		}
-		return widenRanges(listSpanTimes(view.catalog.Readable[camera], media.SeriesMain), duplicateFixMargin)
+		return footage.WidenRanges(footage.ListSpanTimes(view.Catalog.Readable[camera], media.SeriesMain), duplicateFixMargin)
 	}
 	listObsolete := func(camera media.CameraID) []media.TimeRange {
 		obsolete := listUploaded(camera)
 		if expiry := policy(camera); expiry.Before != 0 {
-			obsolete = append(obsolete, subtractRanges(allTimes, listTimesBefore(expiry.Before), slices.Concat(expiry.Holds, expiry.Inherited))...)
+			obsolete = append(obsolete, footage.SubtractRanges(footage.AllTimes, footage.ListTimesBefore(expiry.Before), slices.Concat(expiry.Holds, expiry.Inherited))...)
 		}
 		return obsolete
 	}
 	return s.config.Store.ReportedFixes().DeleteFixes(ctx, listObsolete, func(camera media.CameraID, times media.TimeRange) bool {
-		return policy(camera).Covers(store.Span{Time: times}) || len(subtractRanges(times, []media.TimeRange{times}, listUploaded(camera))) == 0
+		return policy(camera).Covers(store.Span{Time: times}) || len(footage.SubtractRanges(times, []media.TimeRange{times}, listUploaded(camera))) == 0
 	})
 }
 
@@ -129,7 +132,7 @@ func (s *Service) deleteObsoleteFixes(ctx context.Context) error {
 func (s *Service) handleReportedFixes(ctx context.Context, request positionRequest) (fixes []Fix, err error) {
 	reported, hasExpired := s.config.Store.ReportedFixes(), s.BuildExpiryCheck()
 	if request.Camera != 0 {
-		fixes, err = reported.ListFixes(request.Camera, request.Times, MaxFixes+1)
+		fixes, err = reported.ListFixes(request.Camera, request.Times, driver.MaxFixes+1)
 		return slices.DeleteFunc(fixes, hasExpired), err
 	}
 	sightings, err := reported.FindCameras(ctx, request.Area, request.Times, hasExpired)
@@ -142,7 +145,7 @@ func (s *Service) handleReportedFixes(ctx context.Context, request positionReque
 // fetchReportedTimes returns the periods near times for which the nodes of this subcluster have the reported track of each camera.
 func (s *Service) fetchReportedTimes(ctx context.Context, times media.TimeRange) map[media.CameraID][]media.TimeRange {
 	covered := map[media.CameraID][]media.TimeRange{}
-	for _, response := range s.endpoints.reportedTimes.callNodes(ctx, listNodeIDs(s.listStorageNodes()), times) {
+	for _, response := range s.endpoints.reportedTimes.CallNodes(ctx, peercall.ListNodeIDs(s.ListStorageNodes()), times) {
 		for camera, ranges := range response {
 			for _, reported := range ranges {
 				// A camera that stands still gets its next fix only after idleFixInterval.

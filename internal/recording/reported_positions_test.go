@@ -10,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -28,7 +31,7 @@ func listReports(stream storetest.Stream, start, end int) (fixes []Fix) {
 
 func (c *testCluster) countReportingNodes() (count int) {
 	for _, index := range c.listRunningIndexes() {
-		count += len(c.nodes[index].config.Store.ReportedFixes().ListTimes(allTimes))
+		count += len(c.nodes[index].config.Store.ReportedFixes().ListTimes(footage.AllTimes))
 	}
 	return count
 }
@@ -36,15 +39,15 @@ func (c *testCluster) countReportingNodes() (count int) {
 func TestReportedPositionsStandInForDeferredFootage(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	getBacklog := func(context.Context, media.CameraID) Backlog {
-		return Backlog{ReportedAt: stream.Time(10_000), Pending: []media.TimeRange{stream.Times(0, 3000)}}
+	getBacklog := func(context.Context, media.CameraID) footage.Backlog {
+		return footage.Backlog{ReportedAt: stream.Time(10_000), Pending: []media.TimeRange{stream.Times(0, 3000)}}
 	}
 	c := startDividedCluster(t, "0av 0bv 1av 1a 1b", Config{GetBacklog: getBacklog})
 	c.assignPair(1, 2, 4)
 	reports, searched := listReports(stream, 0, 1500), stream.Times(100, 1400)
 	c.nodes[2].config.Store.ReportedFixes().AddFixes(reports)
 	c.nodes[2].copyFixes(t.Context(), reports)
-	require.Len(t, c.nodes[4].config.Store.ReportedFixes().ListTimes(allTimes), 1, "the second copy is in the other domain")
+	require.Len(t, c.nodes[4].config.Store.ReportedFixes().ListTimes(footage.AllTimes), 1, "the second copy is in the other domain")
 	requireTrack := func() {
 		t.Helper()
 		sightings, err := c.nodes[0].FindCameras(t.Context(), store.NewCircle(reports[70].Position, 100), searched)
@@ -65,7 +68,7 @@ func TestReportedPositionsStandInForDeferredFootage(t *testing.T) {
 	c.restartNode(4, c.nodes[4].storeConfig.FS)
 	c.waitForReachability()
 	c.waitUntil("the node has opened its database", func() bool { return c.countReportingNodes() == 1 })
-	c.waitUntil("the nodes have caught up", func() bool { return c.nodes[3].latest.Load().isCaughtUp && c.nodes[4].latest.Load().isCaughtUp })
+	c.waitUntil("the nodes have caught up", func() bool { return c.nodes[3].GetView().IsCaughtUp && c.nodes[4].GetView().IsCaughtUp })
 	requireTrack()
 
 	c.storeFrames(stream.Frames(500, 900), 3, 4)
@@ -81,9 +84,9 @@ func TestReportedPositionsExpireUnlessTheyAreHeld(t *testing.T) {
 	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
 	reported := c.nodes[0].config.Store.ReportedFixes()
 	reported.AddFixes(listReports(stream, 0, 3000))
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(2700, 2800)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(2700, 2800)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	fixes, err := c.nodes[0].ListFixes(t.Context(), 1, stream.Times(0, 3000))
 	require.NoError(t, err)
 	require.Equal(t, listReports(stream, 2700, 2800), fixes)
@@ -91,7 +94,7 @@ func TestReportedPositionsExpireUnlessTheyAreHeld(t *testing.T) {
 	// A hold keeps the time in which its keyframe may be, which is unknown until the footage arrives.
 	reported.AddFixes(listReports(stream, 6000, 7200))
 	c.waitUntil("the expired fixes are deleted", func() bool { return len(reported.ListTimes(stream.Times(4000, 8000))) == 0 })
-	stored, err := reported.ListFixes(1, stream.Times(2700, 8000), MaxFixes)
+	stored, err := reported.ListFixes(1, stream.Times(2700, 8000), driver.MaxFixes)
 	require.NoError(t, err)
 	require.ElementsMatch(t, listReports(stream, 2700, 3000), stored, "the rest of the held minute stays")
 }
@@ -116,16 +119,16 @@ func TestSamplerThinsTheReportsOfACameraThatStandsStill(t *testing.T) {
 
 func TestRetentionChangeCountsTheBacklogsOnCameras(t *testing.T) {
 	t.Parallel()
-	backlog := Backlog{Pending: []media.TimeRange{storetest.NewStream(1).Times(0, 600)}, Bytes: 5000}
+	backlog := footage.Backlog{Pending: []media.TimeRange{storetest.NewStream(1).Times(0, 600)}, Bytes: 5000}
 	c := startCluster(t, 2, Config{
 		ListIndexNodes: func() []mesh.NodeID { return []mesh.NodeID{2} },
-		ListWaitingBacklogs: func(context.Context) iter.Seq2[media.CameraID, Backlog] {
-			return maps.All(map[media.CameraID]Backlog{1: backlog, 2: backlog})
+		ListWaitingBacklogs: func(context.Context) iter.Seq2[media.CameraID, footage.Backlog] {
+			return maps.All(map[media.CameraID]footage.Backlog{1: backlog, 2: backlog})
 		},
 	})
-	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
-	require.Equal(t, Deletion{
-		Horizon: minDeletionHorizon, CameraCount: 1, Bytes: 5000, VideoSeconds: 60, Times: backlog.Pending[0], basis: deletion.basis,
+	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}, false)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
+	require.Equal(t, retention.Deletion{
+		Horizon: retention.MinDeletionHorizon, CameraCount: 1, Bytes: 5000, VideoSeconds: 60, Times: backlog.Pending[0], Basis: deletion.Basis,
 	}, deletion)
 }

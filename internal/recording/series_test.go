@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -27,14 +29,14 @@ func TestReplayGivesFurtherSeriesOnlyOnRequest(t *testing.T) {
 
 	frames, gaps := c.collectReplay(2, times)
 	require.Equal(t, expectedMain, frames)
-	require.Len(t, listTimes(gaps, StateNotUploaded), 2)
+	require.Len(t, footage.ListTimes(gaps, footage.StateNotUploaded), 2)
 
 	frames, gaps = c.collectReplay(2, times, media.SeriesMain, media.SeriesLow, media.SeriesAudio)
 	require.Equal(t, expectedMain, selectFrames(frames, media.SeriesMain))
 	require.Equal(t, low.Frames(30, 60), selectFrames(frames, media.SeriesLow))
 	require.Equal(t, audio.Frames(13, 95), selectFrames(frames, media.SeriesAudio))
 	require.True(t, slices.IsSortedFunc(frames, func(a, b media.Frame) int { return int(a.CaptureTime - b.CaptureTime) }))
-	require.Len(t, listTimes(gaps, StateLowRate), 2)
+	require.Len(t, footage.ListTimes(gaps, footage.StateLowRate), 2)
 
 	frames, _ = c.collectReplay(2, times, media.SeriesLow)
 	require.Equal(t, low.Frames(10, 95), frames)
@@ -50,9 +52,9 @@ func TestHoldsAndRepairCoverEverySeries(t *testing.T) {
 		lowFrames[i].Flags = 0
 	}
 	c.storeFrames(slices.Concat(main.Frames(0, 150), lowFrames, audio.Frames(0, 150), event.Frames(0, 150)), 0, 1)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: main.Times(67, 85)})
+	_, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: main.Times(67, 85)})
 	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	streams := []storetest.Stream{main, low, audio, event}
 	require.Len(t, streams, media.SeriesCount)
 	for _, stream := range streams {

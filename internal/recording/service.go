@@ -1,8 +1,13 @@
-// Package recording presents the stores of all nodes and the archive as one recording: replay, timelines, position
-// search and export. It also keeps two copies of every frame, and applies retention and legal holds.
+// Package recording presents the stores of all nodes and the archive as one recording. It answers the queries (replay, timelines,
+// position search and export), and assembles the rest. Each of these imports only those before it:
 //
-// It imports media, store, archive, mesh, control and record. All methods of Service are safe for concurrent use. Run
-// owns the goroutines that repair, apply retention, save the catalog, pace reads and maintain the archive.
+//	footage         vocabulary, and the pure function from evidence to a timeline
+//	peercall        requests to nodes and subclusters
+//	retention       periods, legal holds and deletion
+//	archive/driver  the archive's tasks and queries
+//	repair          comparison of inventories, the catalog, and second copies
+//
+// All methods of Service are safe for concurrent use. Run owns the goroutines of all parts.
 package recording
 
 import (
@@ -10,7 +15,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
 	"maps"
@@ -19,24 +23,24 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
-	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/peercall"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 )
 
 // Defaults for the zero values of Config.
 const (
-	DefaultRepairDelay          = 30 * time.Second
-	DefaultRepairBytesPerSecond = 64 << 20
-	DefaultInventoryInterval    = 2 * time.Second
-	DefaultRetentionInterval    = 10 * time.Second
-	DefaultMaxReplays           = 200
-	DefaultMaxExports           = 4
+	DefaultMaxReplays = 200
+	DefaultMaxExports = 4
 )
 
 // Config configures a Service. Store, Mesh, Control, ExportKey, FindCamera and Archive are required.
@@ -48,18 +52,18 @@ type Config struct {
 	ExportKey ed25519.PrivateKey
 	// FindCamera returns a camera from a cache of Control. Footage of a camera for which it returns
 	// false is never deleted.
-	FindCamera func(media.CameraID) (Camera, bool)
+	FindCamera func(media.CameraID) (footage.Camera, bool)
 	// Records is required in a cluster with several subclusters.
-	Records RecordEditor
+	Records repair.RecordEditor
 	// ReadClocks defaults to the monotonic clock and the cluster time of Mesh.
-	ReadClocks func() ClockReading
+	ReadClocks func() retention.ClockReading
 	// ReadUptime identifies the host's boot. An empty bootID, the default, means that it is unknown.
 	ReadUptime func() (bootID string, uptime time.Duration)
 	// GetBacklog returns a camera's last report, or the zero Backlog if there is none.
-	GetBacklog func(context.Context, media.CameraID) Backlog
+	GetBacklog func(context.Context, media.CameraID) footage.Backlog
 	// ListWaitingBacklogs yields the reports of the cameras that defer their footage or are offline. It is called only on the
 	// nodes of ListIndexNodes, which defaults to this one.
-	ListWaitingBacklogs func(context.Context) iter.Seq2[media.CameraID, Backlog]
+	ListWaitingBacklogs func(context.Context) iter.Seq2[media.CameraID, footage.Backlog]
 	ListIndexNodes      func() []mesh.NodeID
 	// ListDeferredFixes returns the latest position of each camera that this node owns and that defers its footage. One goroutine calls it.
 	ListDeferredFixes func() []Fix
@@ -76,80 +80,35 @@ type Config struct {
 	MaxReplays int64
 	// MaxExports limits the concurrent exports of this node. Each takes up to about 25 MiB.
 	MaxExports int64
-	Archive    ArchiveConfig
+	Archive    driver.Settings
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
-// Camera is what the control state says about a camera.
-type Camera struct {
-	Group string
-	// FormerGroups has the cluster time at which the camera last left each group.
-	FormerGroups map[string]media.Timestamp
-	// CreatedAt is zero if it is not known.
-	CreatedAt media.Timestamp
-	// HasUnusedKey is set while no device has connected with the current stream key.
-	HasUnusedKey bool
-	// SharedKeyEnd is the time before which several devices may have captured, so that one's pause proves nothing.
-	SharedKeyEnd media.Timestamp
-	// Record is the camera's ownership record, or nil.
-	Record *record.Record
-}
+// The aliases give the embedded fields of Service different names.
+type (
+	retentionService = retention.Service
+	repairService    = repair.Service
+)
 
-// Backlog is what a camera last said about the frames that it has not uploaded.
-type Backlog struct {
-	ReportedAt media.Timestamp
-	// Pending covers the capture times of those frames.
-	Pending []media.TimeRange
-	Bytes   int64
-	// IdleSince is the time after which the camera has captured no main video, or zero if that is not known.
-	IdleSince media.Timestamp
-	// HasSourceEnded says that the camera's gateway had no source at ReportedAt, so no later footage is expected.
-	HasSourceEnded bool
-	// LastContact can be later than ReportedAt, since a camera that uploads on demand reports rarely.
-	LastContact media.Timestamp
-}
-
-// Service is one node's access to the recordings of the whole cluster.
+// Service is one node's access to the recordings of the whole cluster. It has the methods of its parts.
 type Service struct {
-	config                Config
-	self                  mesh.NodeID
-	nodes                 *control.NodeTable
-	rules                 *control.Table[RetentionRule]
-	cutoffs               *control.Table[media.Timestamp]
-	holds                 *holdTable
-	clock                 *deletionClock
-	stopRestoreWatch      func()
-	hasUnconfirmedRestore atomic.Bool
-	keyframes             keyframeCache
-	endpoints             endpoints
-	replaySlots           *semaphore.Weighted
-	exportSlots           *semaphore.Weighted
-	pacer                 readPacer
-	outages               *outageTracker
-	metrics               *metrics
-	// startingReplays counts the replays that have not yet read their first frames.
-	startingReplays atomic.Int64
-	// latest is the result of the last comparison of inventories. It is never nil.
-	latest atomic.Pointer[clusterView]
-	// verification is never nil.
-	verification  atomic.Pointer[archiveVerification]
-	expiredFrames expiredFrames
-	inventoryLog  *inventoryLog
-	reserve       spaceReserve
+	*retentionService
+	*repairService
+	*driver.Driver
 
-	archive            *archive.Archive
-	archiveRevision    atomic.Int64
-	stopArchiveWatch   func()
-	lastDeletionPolicy atomic.Pointer[store.Policy]
-	// upload is nil between successful uploads.
-	upload          atomic.Pointer[uploadState]
-	isUploadTooSlow atomic.Bool
-	// isPolicyUnchanged is set while no hold, rule or camera has changed since the last call of archive.Archive.SavePolicy.
-	isPolicyUnchanged atomic.Bool
-	// maintenanceErrors maps the description of each failing task of the archive to its error text.
-	maintenanceErrors sync.Map
+	config      Config
+	self        mesh.NodeID
+	nodes       *control.NodeTable
+	peers       *peercall.Caller
+	endpoints   endpoints
+	replaySlots *semaphore.Weighted
+	exportSlots *semaphore.Weighted
+	pacer       readPacer
+	// startingReplays counts the replays that have not yet read their first frames.
+	startingReplays             atomic.Int64
+	replayedBytes, holderErrors prometheus.Counter
 }
 
 // New returns a Service and adds its routes to the mesh.
@@ -158,20 +117,16 @@ func New(config Config) (*Service, error) {
 		len(config.ExportKey) != ed25519.PrivateKeySize {
 		return nil, errors.New("create recording service: Store, Mesh, Control, ExportKey, FindCamera and Archive are required")
 	}
-	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
-	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
-	config.InventoryInterval = cmp.Or(config.InventoryInterval, DefaultInventoryInterval)
-	config.RetentionInterval = cmp.Or(config.RetentionInterval, DefaultRetentionInterval)
+	config.RetentionInterval = cmp.Or(config.RetentionInterval, retention.DefaultInterval)
 	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
 	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
-	config.Archive.ObjectDuration = cmp.Or(config.Archive.ObjectDuration, DefaultObjectDuration)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.GetBacklog == nil {
-		config.GetBacklog = func(context.Context, media.CameraID) Backlog { return Backlog{} }
+		config.GetBacklog = func(context.Context, media.CameraID) footage.Backlog { return footage.Backlog{} }
 	}
 	if config.ListWaitingBacklogs == nil {
-		config.ListWaitingBacklogs = func(context.Context) iter.Seq2[media.CameraID, Backlog] {
-			return maps.All(map[media.CameraID]Backlog{})
+		config.ListWaitingBacklogs = func(context.Context) iter.Seq2[media.CameraID, footage.Backlog] {
+			return maps.All(map[media.CameraID]footage.Backlog{})
 		}
 	}
 	if config.ListIndexNodes == nil {
@@ -181,82 +136,68 @@ func New(config Config) (*Service, error) {
 		config.ReadUptime = func() (string, time.Duration) { return "", 0 }
 	}
 	if config.ReadClocks == nil {
-		config.ReadClocks = func() ClockReading {
+		config.ReadClocks = func() retention.ClockReading {
 			now, uncertainty := config.Mesh.ClusterTime()
-			return ClockReading{media.Now(), now, uncertainty}
+			return retention.ClockReading{Instant: media.Now(), ClusterTime: now, Uncertainty: uncertainty}
 		}
 	}
-	bootAnchors := control.TableConfig[bootAnchor]{Store: config.Control, Schema: bootAnchorSchema, Logger: config.Logger}
-	checkpoints := control.TableConfig[clockCheckpoint]{Store: config.Control, Schema: checkpointSchema, Logger: config.Logger}
 	s := &Service{
-		pacer:        newReadPacer(),
-		inventoryLog: newInventoryLog(),
-		outages:      newOutageTracker(config.Mesh),
-		config:       config,
-		archive:      config.Archive.Archive,
-		self:         config.Mesh.Self().Node,
-		nodes:        control.NewNodeTable(config.Control, config.Logger, nil),
-		rules:        control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
-		cutoffs:      control.NewTable(control.TableConfig[media.Timestamp]{Store: config.Control, Schema: cutoffSchema, Logger: config.Logger}),
-		holds:        newHoldTable(config.Control),
-		keyframes:    keyframeCache{bounds: map[media.CameraID]map[media.Timestamp]keyframeBound{}},
-		replaySlots:  semaphore.NewWeighted(config.MaxReplays),
-		exportSlots:  semaphore.NewWeighted(config.MaxExports),
+		config:      config,
+		self:        config.Mesh.Self().Node,
+		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
+		pacer:       newReadPacer(),
+		replaySlots: semaphore.NewWeighted(config.MaxReplays),
+		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}
-	s.clock = &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints),
-		nodeKey: fmt.Sprint(s.self), bootAnchors: control.NewTable(bootAnchors), readUptime: config.ReadUptime,
-		rules: s.rules}
-	s.stopRestoreWatch = config.Control.Watch(control.RestoreSchema.Prefix, func(update control.Update) {
-		for _, entry := range update.Entries {
-			s.hasUnconfirmedRestore.Store(entry.Exists())
-		}
-	})
-	s.stopArchiveWatch = config.Control.Watch(archive.HeadKey, func(update control.Update) {
-		for _, entry := range update.Entries {
-			s.archiveRevision.Store(int64(entry.Revision))
-		}
-	})
-	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs(), s.getSubcluster()), catalogVersion: 1})
-	s.verification.Store(&archiveVerification{IsPending: true})
-	s.metrics = newMetrics(s)
+	factory := promauto.With(config.Registerer)
+	s.replayedBytes = factory.NewCounter(prometheus.CounterOpts{
+		Name: "fieldcam_recording_replayed_bytes_total", Help: "Bytes read for replays and exports that this node served."})
+	s.holderErrors = factory.NewCounter(prometheus.CounterOpts{
+		Name: "fieldcam_recording_holder_errors_total", Help: "Reads for replay or export that one holder could not complete."})
+	s.buildParts()
+	// A request can arrive as soon as its route exists, and its handler may call the endpoints of an earlier line.
+	s.Driver.RegisterEndpoints()
+	s.repairService.RegisterEndpoints()
 	s.registerEndpoints()
+	s.retentionService.RegisterEndpoints()
 	return s, nil
 }
 
-// Run repairs and applies retention until ctx ends.
+func (s *Service) buildParts() {
+	config := &s.config
+	s.peers = peercall.NewCaller(config.Mesh, s.nodes)
+	s.retentionService = retention.New(retention.Config{
+		Store: config.Store, Control: config.Control, Peers: s.peers, Footage: s, FindCamera: config.FindCamera,
+		ReadClocks: config.ReadClocks, ReadUptime: config.ReadUptime, ListWaitingBacklogs: config.ListWaitingBacklogs,
+		ListIndexNodes: config.ListIndexNodes, RetentionInterval: config.RetentionInterval, Logger: config.Logger,
+	})
+	s.Driver = driver.New(driver.Config{
+		Settings: config.Archive, Store: config.Store, Mesh: config.Mesh, Control: config.Control, Nodes: s.nodes, Peers: s.peers,
+		Retention: s.retentionService, Logger: config.Logger,
+		GetComparison:    func() *driver.Comparison { return &s.GetView().Comparison },
+		ListStorageNodes: func() []control.NodeInfo { return s.ListStorageNodes() },
+		ListEstimates:    func(camera media.CameraID) store.Estimates { return s.ListEstimates(camera) },
+	})
+	s.repairService = repair.New(repair.Config{
+		Store: config.Store, Mesh: config.Mesh, Control: config.Control, Nodes: s.nodes, Peers: s.peers, Retention: s.retentionService,
+		Archive: s.Driver, FindCamera: config.FindCamera, Records: config.Records, RepairDelay: config.RepairDelay,
+		RepairBytesPerSecond: config.RepairBytesPerSecond, InventoryInterval: config.InventoryInterval, Logger: config.Logger, Registerer: config.Registerer,
+	})
+}
+
+// Run repairs, applies retention and maintains the archive until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	group.Go(func() { s.runRepair(ctx) })
-	group.Go(func() { s.runDrainVerification(ctx) })
-	group.Go(func() { s.runFootageLists(ctx) })
+	group.Go(func() { s.repairService.Run(ctx) })
+	group.Go(func() { s.retentionService.Run(ctx) })
+	group.Go(func() { s.Driver.Run(ctx) })
 	group.Go(func() { s.runFixMaintenance(ctx) })
 	if s.config.ListDeferredFixes != nil {
 		group.Go(func() { s.runFixSampler(ctx) })
 	}
-	group.Go(func() { s.runRetention(ctx) })
-	group.Go(func() { s.runCheckpoints(ctx) })
-	group.Go(func() { s.runCatalogWriter(ctx) })
 	group.Go(func() { s.pacer.run(ctx) })
-	group.Go(func() { s.runArchive(ctx) })
 	group.Wait()
-	s.stopArchiveWatch()
 	s.nodes.Close()
-	s.rules.Close()
-	s.cutoffs.Close()
-	s.holds.stopWatch()
-	s.clock.checkpoints.Close()
-	s.clock.bootAnchors.Close()
-	s.stopRestoreWatch()
-	return nil
-}
-
-func (s *Service) getClusterTime() media.Timestamp {
-	return s.config.ReadClocks().ClusterTime
-}
-
-func validateTimes(times media.TimeRange) error {
-	if times.Start >= times.End {
-		return fmt.Errorf("%w: start %v is not before end %v", ErrInvalidArgument, times.Start, times.End)
-	}
+	s.Close()
 	return nil
 }

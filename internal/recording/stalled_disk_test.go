@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -78,7 +78,7 @@ func (c *testCluster) failReads(index int, stream storetest.Stream, start, end i
 		}
 		return nil
 	})))
-	c.waitForStatus(func(Status) bool { return true })
+	c.waitForStatus(func(repair.Status) bool { return true })
 	isFailing.Store(true)
 	require.Error(c.t, node.config.Store.ReadFrames(c.t.Context(), 1, stream.Sequences(start, end), store.PriorityReplay,
 		func(media.Frame) error { return nil }))
@@ -89,17 +89,5 @@ func TestFootageWithReadErrorsIsUnavailable(t *testing.T) {
 	c, stream := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()}, disableCommitTimer), storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 60), 0)
 	c.failReads(0, stream, 20, 30)
-	require.Equal(t, []State{StateSaved, StateUnavailable, StateSaved}, c.listStates(0, stream.Times(0, 55)))
-}
-
-func TestRepairAvoidsANodeWithAnUnreadableCopy(t *testing.T) {
-	t.Parallel()
-	stream := storetest.NewStream(1)
-	var nodes []*nodeState
-	for id := range mesh.NodeID(3) {
-		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1}}})
-	}
-	nodes[1].current, nodes[1].unreadable = store.Inventory{1: collectSpans(stream.Frames(0, 10))}, store.Inventory{1: collectSpans(stream.Frames(10, 20))}
-	require.EqualValues(t, 3, selectTarget(nodes, nodes[0], nil, 1, stream.Sequences(10, 15)).ID)
-	require.EqualValues(t, 2, selectTarget(nodes[:2], nodes[0], nil, 1, stream.Sequences(10, 15)).ID)
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateUnavailable, footage.StateSaved}, c.listStates(0, stream.Times(0, 55)))
 }

@@ -17,6 +17,8 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -46,7 +48,7 @@ const stallErrno = syscall.ETIMEDOUT
 
 // modelHold is a hold whose Start is the time of its keyframe.
 type modelHold struct {
-	Hold
+	retention.Hold
 	// lookback is how much earlier footage it may keep. If its keyframe has expired, it starts at the last stored one.
 	lookback time.Duration
 }
@@ -122,7 +124,7 @@ func newStorageModel(t *testing.T, seed uint64) *storageModel {
 func (m *storageModel) logStatusOnFailure() {
 	for index, node := range m.cluster.nodes {
 		if m.t.Failed() && node.stop != nil {
-			m.t.Logf("node index %d has status %+v and catalog %+v", index, node.Status(), node.latest.Load().catalog)
+			m.t.Logf("node index %d has status %+v and catalog %+v", index, node.Status(), node.GetView().Catalog)
 		}
 	}
 }
@@ -215,7 +217,7 @@ func (m *storageModel) recordFrames() {
 func (m *storageModel) setRetention() {
 	m.period = time.Duration(1+m.random.IntN(4)) * 20 * time.Minute
 	m.t.Logf("set the period to %v", m.period)
-	require.NoError(m.t, m.drawHealthyNode().SetRetention(m.t.Context(), RetentionRule{"odd", m.period}))
+	require.NoError(m.t, m.drawHealthyNode().SetRetention(m.t.Context(), retention.Rule{Group: "odd", Period: m.period}))
 	m.updateRequired()
 }
 
@@ -225,7 +227,7 @@ func (m *storageModel) addHold() {
 	m.t.Logf("hold %v from frame %d", duration, index)
 	start := m.frames[index].CaptureTime
 	hold, err := m.drawHealthyNode().AddHold(m.t.Context(),
-		Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{Start: start, End: start.Add(duration)}})
+		retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{Start: start, End: start.Add(duration)}})
 	require.NoError(m.t, err)
 	added := modelHold{Hold: hold}
 	added.Start = m.frames[index-index%storetest.GOPLength].CaptureTime
@@ -372,10 +374,10 @@ func (m *storageModel) startDrain() {
 	}
 	m.cluster.drainNode(m.drainingIndex)
 	isEvacuated := false
-	m.cluster.waitForStatus(func(status Status) bool {
+	m.cluster.waitForStatus(func(status repair.Status) bool {
 		node := getNodeStatus(status, m.drainingIndex)
 		isEvacuated = isEvacuated || node.Evacuated
-		return node.EvacuationBlocker != blockerComparison
+		return node.EvacuationBlocker != repair.BlockerComparison
 	})
 	if isEvacuated && m.cluster.nodes[m.drainingIndex].stop != nil {
 		m.checkCopies(m.listRequiredFramesOn(m.drainingIndex))
@@ -407,7 +409,7 @@ func (m *storageModel) retainsFormerlyExpiredFrame() bool {
 func (m *storageModel) finishDrain() {
 	index, id := m.drainingIndex, control.NodeID(m.drainingIndex+1)
 	mayHoldLastCopy := index == m.faultyIndex && m.fault != faultFullDisk && m.retainsFormerlyExpiredFrame()
-	m.cluster.waitForStatus(func(status Status) bool {
+	m.cluster.waitForStatus(func(status repair.Status) bool {
 		node := getNodeStatus(status, index)
 		return node.Evacuated || mayHoldLastCopy && node.IsEvacuationStuck && status.RepairComplete
 	})

@@ -10,6 +10,10 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/recording/footage/footagetest"
+	"example.com/fieldcam/internal/recording/repair"
+	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -47,26 +51,26 @@ func TestOutageOfASubclusterAffectsOnlyItsCameras(t *testing.T) {
 	c.recordFrames(storetest.NewStream(2).Frames(0, 30), 4, 5)
 	c.waitForRepair()
 	c.stopNodes(4, 5)
-	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(0, stream.Times(0, 60)))
-	c.waitUntil("the subcluster is down", func() bool { return c.nodes[0].isSubclusterDown(2) })
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateNotUploaded}, c.listStates(0, stream.Times(0, 60)))
+	c.waitUntil("the subcluster is down", func() bool { return c.nodes[0].peers.IsSubclusterDown(2) })
 	timeline, err := c.nodes[0].Timeline(t.Context(), 2, stream.Times(0, 20))
 	require.NoError(t, err)
-	require.Equal(t, []Interval{{stream.Times(0, 20), StateUnavailable}}, timeline)
+	require.Equal(t, []footage.Interval{{TimeRange: stream.Times(0, 20), State: footage.StateUnavailable}}, timeline)
 	state, err := c.nodes[0].FindStoredFootage(t.Context(), 2)
 	require.NoError(t, err)
-	require.Equal(t, StateUnavailable, state)
+	require.Equal(t, footage.StateUnavailable, state)
 
 	sightings, err := c.nodes[0].FindCameras(t.Context(), wholeWorld, stream.Times(0, 30))
 	require.Equal(t, UnreadablePositionsError{2}, err)
 	require.Equal(t, []media.CameraID{1}, listSightedCameras(sightings))
 
-	_, err = c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{2}, TimeRange: stream.Times(0, 20)})
+	_, err = c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{2}, TimeRange: stream.Times(0, 20)})
 	require.NoError(t, err, "a hold needs no node that has the footage")
-	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), retention.Rule{Group: "even", Period: time.Hour}, false)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 	require.True(t, deletion.IsIncomplete)
 	deletion, err = c.nodes[0].CheckNodeRemoval(t.Context(), 5, false)
-	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.ErrorIs(t, err, retention.ErrUnconfirmed)
 	require.True(t, deletion.IsIncomplete)
 	require.False(t, c.nodes[0].CheckEvacuation(t.Context(), 5).Evacuated)
 }
@@ -80,8 +84,8 @@ func TestDeletionIsMeasuredAndAppliedInAllSubclusters(t *testing.T) {
 	c.waitForRepair()
 	var tokens []string
 	for _, node := range c.nodes {
-		deletion, err := node.Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, false)
-		require.ErrorIs(t, err, ErrUnconfirmed)
+		deletion, err := node.Service.SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}, false)
+		require.ErrorIs(t, err, retention.ErrUnconfirmed)
 		require.Equal(t, 2, deletion.CameraCount)
 		require.InDelta(t, 20, deletion.VideoSeconds, 1)
 		require.False(t, deletion.IsIncomplete)
@@ -89,13 +93,13 @@ func TestDeletionIsMeasuredAndAppliedInAllSubclusters(t *testing.T) {
 	}
 	require.Len(t, slices.Compact(tokens), 1)
 
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-	c.waitUntil("the deletion is in the catalog", func() bool { return c.nodes[0].fetchExcerpts(t.Context(), 3)(3).ExpiredBefore != 0 })
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", 0}))
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{3}, TimeRange: moved.Times(0, 50)})
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
+	c.waitUntil("the deletion is in the catalog", func() bool { return c.nodes[0].FetchExcerpts(t.Context(), 3)(3).ExpiredBefore != 0 })
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: 0}))
+	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{3}, TimeRange: moved.Times(0, 50)})
 	require.NoError(t, err)
 	require.Equal(t, moved.Time(50), hold.FindExpiryEnd(3), "only the other subcluster knows of the deletion")
-	require.Equal(t, [][]Gap{{{Interval{moved.Times(0, 50), StateExpired}, media.TrackVideo}}}, c.nodes[0].ListDeletedFootage(t.Context(), hold))
+	require.Equal(t, [][]footage.Gap{{{Interval: footage.Interval{TimeRange: moved.Times(0, 50), State: footage.StateExpired}, Track: media.TrackVideo}}}, c.nodes[0].ListDeletedFootage(t.Context(), hold))
 	require.True(t, c.nodes[0].NewRetentionLookup()(3, moved.Time(70)).IsExpired)
 }
 
@@ -120,17 +124,17 @@ func TestFootageListsAreRebuiltAfterARestore(t *testing.T) {
 	c.waitUntil("the list is complete", func() bool { return !c.getRecord().HasUnknownFootage })
 	require.Equal(t, []control.SubclusterID{1}, c.getRecord().ListFootageSubclusters())
 	c.waitForReachability()
-	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(0, stream.Times(0, 60)))
+	require.Equal(t, []footage.State{footage.StateSaved, footage.StateNotUploaded}, c.listStates(0, stream.Times(0, 60)))
 }
 
 func TestGapsAreUnknownUntilTheFootageListIsRebuilt(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
-	c := coverage{isComplete: true, isExhaustive: true, awaitsRebuild: true, readable: collectSpans(stream.Frames(0, 20), stream.Frames(100, 120))}
-	c.backlog.ReportedAt = stream.Time(1000)
-	require.Equal(t, []Interval{{stream.Times(40, 60), StateUnknown}}, c.buildTimeline(stream.Times(40, 60)))
-	c.awaitsRebuild = false
-	require.Equal(t, []Interval{{stream.Times(40, 60), StateLost}}, c.buildTimeline(stream.Times(40, 60)))
+	c := footage.Evidence{IsComplete: true, IsExhaustive: true, AwaitsRebuild: true, Readable: footagetest.CollectSpans(stream.Frames(0, 20), stream.Frames(100, 120))}
+	c.Backlog.ReportedAt = stream.Time(1000)
+	require.Equal(t, []footage.Interval{{TimeRange: stream.Times(40, 60), State: footage.StateUnknown}}, c.BuildTimeline(stream.Times(40, 60)))
+	c.AwaitsRebuild = false
+	require.Equal(t, []footage.Interval{{TimeRange: stream.Times(40, 60), State: footage.StateLost}}, c.BuildTimeline(stream.Times(40, 60)))
 }
 
 func TestNodeThatJoinsWithFootageBindsItselfAndListsItsSubcluster(t *testing.T) {
@@ -151,11 +155,11 @@ func TestNodeThatChangesItsSubclusterForgetsItsCatalog(t *testing.T) {
 	c := startDividedCluster(t, "0av 0bv 0cv", Config{})
 	c.recordFrames(storetest.NewStream(1).Frames(0, 30), 0, 1)
 	c.waitForRepair()
-	require.NotEmpty(t, c.nodes[2].latest.Load().catalog.Readable)
+	require.NotEmpty(t, c.nodes[2].GetView().Catalog.Readable)
 	c.control.PutNode(control.NodeInfo{ID: 3, Name: "node2", Subcluster: 1, FailureDomain: "c", Movable: true})
 	c.waitUntil("the node compares only itself", func() bool { return len(c.nodes[2].Status().Nodes) == 1 })
 	c.waitForRepair()
-	require.Empty(t, c.nodes[2].latest.Load().catalog.Missing)
+	require.Empty(t, c.nodes[2].GetView().Catalog.Missing)
 	require.Zero(t, c.nodes[2].Status().UnavailableBytes)
 }
 
@@ -172,7 +176,7 @@ func TestDrainOfAWholeSubclusterMovesItsFootageToAnother(t *testing.T) {
 		require.NoError(t, err, "%+v", deletion)
 		c.stopNode(index)
 		c.commitOps(control.NodeSchema.DeleteOp(c.nodes[index].self.String()))
-		c.waitForStatus(func(status Status) bool { return status.RepairComplete && status.UnavailableBytes == 0 })
+		c.waitForStatus(func(status repair.Status) bool { return status.RepairComplete && status.UnavailableBytes == 0 })
 	}
 	frames, gaps := c.collectReplay(0, stream.Times(0, 48))
 	require.Equal(t, stream.Frames(0, 48), frames)
@@ -181,13 +185,13 @@ func TestDrainOfAWholeSubclusterMovesItsFootageToAnother(t *testing.T) {
 
 func TestMergedStatusIsCompleteOnlyIfEverySubclusterIs(t *testing.T) {
 	t.Parallel()
-	first := Status{CheckedAt: 20, RepairComplete: true, RepairProgress: 1, DaysLeft: new(9.0), Nodes: []NodeStatus{{Node: 2, Reachable: true}}}
-	second := Status{CheckedAt: 10, RepairComplete: true, RepairProgress: 1, DaysLeft: new(3.0), UnavailableBytes: 5, Nodes: []NodeStatus{{Node: 1, Reachable: true}}}
-	merged := MergeStatuses(first, second)
-	require.Equal(t, Status{
+	first := repair.Status{CheckedAt: 20, RepairComplete: true, RepairProgress: 1, DaysLeft: new(9.0), Nodes: []repair.NodeStatus{{Node: 2, Reachable: true}}}
+	second := repair.Status{CheckedAt: 10, RepairComplete: true, RepairProgress: 1, DaysLeft: new(3.0), UnavailableBytes: 5, Nodes: []repair.NodeStatus{{Node: 1, Reachable: true}}}
+	merged := repair.MergeStatuses(first, second)
+	require.Equal(t, repair.Status{
 		CheckedAt: 10, RepairComplete: true, RepairProgress: 1, DaysLeft: new(3.0), UnavailableBytes: 5, Nodes: slices.Concat(second.Nodes, first.Nodes),
 	}, merged)
-	merged = MergeStatuses(first, MarkSilent(second))
+	merged = repair.MergeStatuses(first, repair.MarkSilent(second))
 	require.False(t, merged.RepairComplete)
 	require.False(t, merged.Nodes[0].Reachable)
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -41,7 +42,7 @@ func TestMissingAudioIsAGapInReplayAndManifest(t *testing.T) {
 	c := startCluster(t, 4, Config{})
 	stream := storetest.NewStream(1)
 	times := stream.Times(10, 90)
-	requireAudioGap := func(expected State) {
+	requireAudioGap := func(expected footage.State) {
 		t.Helper()
 		_, gaps := c.collectReplay(0, times)
 		require.Empty(t, gaps)
@@ -50,37 +51,37 @@ func TestMissingAudioIsAGapInReplayAndManifest(t *testing.T) {
 		require.Equal(t, media.TrackAudio, entry.Gaps[0].Track)
 		require.EqualValues(t, expected, entry.Gaps[0].State)
 		require.True(t, entry.Gaps[0].Contains(stream.Time(40)) && entry.Gaps[0].Contains(stream.Time(59)), "gap: %v", entry.Gaps[0])
-		require.Equal(t, expected == StateNotUploaded, entry.PendingBackfill)
+		require.Equal(t, expected == footage.StateNotUploaded, entry.PendingBackfill)
 		_, gaps = c.collectReplay(0, times, media.SeriesMain, media.SeriesAudio)
-		require.Equal(t, []Interval{{entry.Gaps[0].TimeRange, expected}}, gaps)
+		require.Equal(t, []footage.Interval{{TimeRange: entry.Gaps[0].TimeRange, State: expected}}, gaps)
 	}
 	c.storeFrames(addParameterSets(stream.Frames(0, 100)), 0, 1)
 	require.Empty(t, c.exportCamera(0, times).Gaps, "a camera without audio lacks none")
 
 	c.storeFrames(slices.Concat(newAudioFrames(stream, 0, 40), newAudioFrames(stream, 60, 100)), 0, 1)
-	requireAudioGap(StateNotUploaded)
+	requireAudioGap(footage.StateNotUploaded)
 	c.storeFrames(newAudioFrames(stream, 40, 60), 2, 3)
 	require.Empty(t, c.exportCamera(0, times).Gaps)
 
 	c.waitForRepair()
 	c.stopNode(2)
 	c.stopNode(3)
-	requireAudioGap(StateUnavailable)
+	requireAudioGap(footage.StateUnavailable)
 	c.restartNode(2, vfs.NewMem())
 	c.restartNode(3, vfs.NewMem())
 	c.waitForRepair()
-	requireAudioGap(StateLost)
+	requireAudioGap(footage.StateLost)
 }
 
 func TestShortTimeWithoutAudioIsAGapOnlyIfAPacketIsMissing(t *testing.T) {
 	stream := storetest.NewStream(1)
-	c := coverage{isComplete: true, isExhaustive: true, backlog: Backlog{ReportedAt: stream.Time(1000)}}
+	c := footage.Evidence{IsComplete: true, IsExhaustive: true, Backlog: footage.Backlog{ReportedAt: stream.Time(1000)}}
 	for i, frame := range newAudioFrames(stream, 0, 49) {
 		if frame.CaptureTime = stream.Start.Add(time.Duration(i+1) * 20 * time.Millisecond); i != 24 {
-			c.readable = c.readable.Add(store.NewSpan(&frame))
+			c.Readable = c.Readable.Add(store.NewSpan(&frame))
 		}
 	}
-	gaps := c.listTrackGaps(stream.Times(0, 10), media.SeriesByPriority[:])
+	gaps := c.ListTrackGaps(stream.Times(0, 10), media.SeriesByPriority[:])
 	require.Len(t, gaps, 1)
 	require.True(t, gaps[0].Contains(stream.Time(5)), "gap: %v", gaps[0])
 }
