@@ -31,6 +31,8 @@ type Hello struct {
 	MinFormat uint8 `cbor:"6,keyasint,omitempty"`
 	// SourceDelay applies to the live frames of the session.
 	SourceDelay media.SourceDelay `cbor:"7,keyasint,omitempty"`
+	// AcceptsSpeech says that the agent answers a Speech.
+	AcceptsSpeech bool `cbor:"8,keyasint,omitempty"`
 }
 
 // SelectFormat returns the newest supported format that the agent speaks.

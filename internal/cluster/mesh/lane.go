@@ -21,6 +21,7 @@ const (
 	KindPriorityHint
 	KindFanout
 	KindAnnouncement
+	KindTalk
 
 	// The batched lane carries the live video that nobody watches.
 	KindReplication

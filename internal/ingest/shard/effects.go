@@ -23,6 +23,8 @@ type Effects struct {
 	routes      []coordinator.Update
 	connections []connection
 	reports     []coordinator.Report
+	// talkMessages are from the agents.
+	talkMessages []talkMessage
 }
 
 type outgoingHint struct {
@@ -50,6 +52,8 @@ type Outputs struct {
 	AppendFrame  func(media.Frame, media.Epoch) error
 	Fanout       Fanout
 	HandleReport func(coordinator.Report)
+	// HandleTalkMessage, which may be nil, takes a wire.SpeechReceipt or a wire.AlertQuery.
+	HandleTalkMessage func(camera media.CameraID, message []byte)
 }
 
 // Fanout is the part of fanout.Hub that receives effects.
@@ -109,6 +113,11 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for _, report := range e.reports {
 		outputs.HandleReport(report)
 	}
+	for _, m := range e.talkMessages {
+		if outputs.HandleTalkMessage != nil {
+			outputs.HandleTalkMessage(m.camera, m.data)
+		}
+	}
 	e.reset()
 }
 
@@ -121,4 +130,5 @@ func (e *Effects) reset() {
 	e.routes = truncate(e.routes)
 	e.connections = truncate(e.connections)
 	e.reports = truncate(e.reports)
+	e.talkMessages = truncate(e.talkMessages)
 }

@@ -35,6 +35,7 @@ type session struct {
 	nextNoticeAt  media.Instant
 	// loggedRefusals has a bit for each media.FrameRefusal that this session has logged.
 	loggedRefusals uint16
+	talkState
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
@@ -78,6 +79,8 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 	message := s.receiver.Message()
 	if heartbeat, isHeartbeat := wire.ParseHeartbeat(message); isHeartbeat {
 		s.handleHeartbeat(heartbeat)
+	} else if wire.IsTalkMessage(message) {
+		s.handleTalkMessage(message)
 	} else if message != nil {
 		s.handleAgentStatus(message)
 	}
@@ -141,10 +144,15 @@ func (s *session) sendPackets(now media.Instant) media.Instant {
 			return s.receiver.Deadline()
 		}
 		s.hasSentPacket = true
-		if data, err := s.keys.Encrypt(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
-			sh.sendReply(&s.routes[packet.Path], data)
-		} else {
-			sh.group.CountDrops(DropSendError, 1)
-		}
+		s.sendPacket(packet)
+	}
+}
+
+func (s *session) sendPacket(packet wire.Packet) {
+	sh := s.camera.shard
+	if data, err := s.keys.Encrypt(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
+		sh.sendReply(&s.routes[packet.Path], data)
+	} else {
+		sh.group.CountDrops(DropSendError, 1)
 	}
 }
