@@ -14,6 +14,7 @@ type Role string
 // The roles.
 const (
 	RoleViewer        Role = "viewer"
+	RoleDispatcher    Role = "dispatcher"
 	RoleSupervisor    Role = "supervisor"
 	RoleAdministrator Role = "administrator"
 )

@@ -1894,6 +1894,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -2904,6 +2905,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -3274,6 +3276,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -3295,6 +3298,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -3760,6 +3764,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -3824,6 +3829,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string
@@ -3863,6 +3869,7 @@ components:
         role:
           enum:
             - viewer
+            - dispatcher
             - supervisor
             - administrator
           type: string

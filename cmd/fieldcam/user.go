@@ -43,7 +43,7 @@ func init() {
 
 // addGrantFlags declares --role, --group and --no-groups. They replace the given values if used.
 func addGrantFlags(command *cobra.Command, role *client.Role, groups *[]string) *cobra.Command {
-	addChoiceFlag(command, role, "role", "`role`", "viewer", "supervisor", "administrator")
+	addChoiceFlag(command, role, "role", "`role`", "viewer", "dispatcher", "supervisor", "administrator")
 	command.Flags().StringSliceVar(groups, "group", *groups, "camera `groups` that the role applies to; * is all")
 	command.Flags().BoolFunc("no-groups", "give access to no camera, as for a metrics scraper", func(text string) error {
 		isSet, err := strconv.ParseBool(text)

@@ -64,9 +64,9 @@ func (s *Server) findMarkers(
 }
 
 func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
-	if strings.HasPrefix(c.principal.Name, "token:") && c.principal.Role == viewer {
+	if strings.HasPrefix(c.principal.Name, "token:") && !c.principal.Role.Includes(supervisor) {
 		return noContent{}, apierror.Errorf(apierror.Forbidden,
-			"%s is an API token with the viewer role; acknowledging an alert needs a user or a supervisor token", c.principal.Name)
+			"%s is an API token with the %s role; acknowledging an alert needs a user or a supervisor token", c.principal.Name, c.principal.Role)
 	}
 	camera, err := c.findPathCamera()
 	if err != nil {

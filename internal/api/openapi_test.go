@@ -28,7 +28,7 @@ var (
 		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": directory.CameraStates},
 		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": alarmKinds},
 		reflect.TypeFor[client.Track]():       {"type": "string", "enum": listTrackNames()},
-		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, supervisor, administrator}},
+		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, dispatcher, supervisor, administrator}},
 	}
 )
 

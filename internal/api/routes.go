@@ -9,6 +9,7 @@ import (
 const (
 	anonymous     auth.Role = ""
 	viewer                  = auth.RoleViewer
+	dispatcher              = auth.RoleDispatcher
 	supervisor              = auth.RoleSupervisor
 	administrator           = auth.RoleAdministrator
 )

@@ -24,11 +24,12 @@ type Role string
 // The roles. Each includes the permissions of those before it.
 const (
 	RoleViewer        Role = "viewer"
+	RoleDispatcher    Role = "dispatcher"
 	RoleSupervisor    Role = "supervisor"
 	RoleAdministrator Role = "administrator"
 )
 
-var rolesByRank = []Role{RoleViewer, RoleSupervisor, RoleAdministrator}
+var rolesByRank = []Role{RoleViewer, RoleDispatcher, RoleSupervisor, RoleAdministrator}
 
 // Includes reports whether r has every permission of required.
 func (r Role) Includes(required Role) bool {
@@ -53,7 +54,7 @@ func (g Grant) Includes(other Grant) bool {
 
 func (g Grant) validate() error {
 	if !slices.Contains(rolesByRank, g.Role) {
-		return apierror.Errorf(apierror.Invalid, "role %q is not viewer, supervisor or administrator", g.Role)
+		return apierror.Errorf(apierror.Invalid, "role %q is not viewer, dispatcher, supervisor or administrator", g.Role)
 	}
 	if len(g.Groups) > maxGroupCount {
 		return apierror.Errorf(apierror.Invalid, "groups has %d entries, more than the limit of %d", len(g.Groups), maxGroupCount)

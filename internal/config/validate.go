@@ -227,6 +227,6 @@ func (d *decoder) validateOIDC(oidc *OIDC) {
 		if oidc.Roles[index].ClaimValue == "" {
 			d.reportProblem(path+".claim_value", "not set; add the provider's name for the group")
 		}
-		d.validateChoice(path+".role", &oidc.Roles[index].Role, "viewer", "supervisor", "administrator")
+		d.validateChoice(path+".role", &oidc.Roles[index].Role, "viewer", "dispatcher", "supervisor", "administrator")
 	}
 }

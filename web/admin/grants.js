@@ -6,6 +6,7 @@ import { createField, createSelect, splitList } from "./forms.js";
 
 const ROLE_LABELS = {
   viewer: "Viewer: live video and replay",
+  dispatcher: "Dispatcher: also talk to units",
   supervisor: "Supervisor: also export, holds, revocation and approval",
   administrator: "Administrator: also cameras, users, retention and audit",
 };

@@ -4,6 +4,7 @@ import { appendFormerNames } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement } from "../lib/dom.js";
 import { requestJSON } from "../lib/request.js";
+import { includesRole } from "../lib/roles.js";
 import { INCIDENT_HASH } from "../lib/saved-view.js";
 import { createPeriodPreview, createTimeInput, parsePeriodInputs } from "../lib/typed-time.js";
 import { createCameraSuggestions, matchCameras } from "./camera-input.js";
@@ -50,7 +51,7 @@ export function createIncidentsPage({ session, signal: pageSignal }) {
       warnings.push(createElement("p", { className: "error", role: "status" }, "The result may be incomplete: events from before the upgrade are still being indexed."));
     }
     const events = [...page.events, ...page.related_events ?? []];
-    return { content: [...warnings, createIncidentTable(events, session.user.role !== "viewer", () => void refresh())], next: page.next };
+    return { content: [...warnings, createIncidentTable(events, includesRole(session.user.role, "supervisor"), () => void refresh())], next: page.next };
   });
   followAlertChanges(refresh, pageSignal);
   /** @param {SubmitEvent} event */

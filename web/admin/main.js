@@ -1,4 +1,5 @@
 import { createElement } from "../lib/dom.js";
+import { includesRole } from "../lib/roles.js";
 import { startShell } from "../lib/shell.js";
 import { createAccountPage } from "./account.js";
 import { createAuditPage } from "./audit.js";
@@ -20,8 +21,6 @@ import { createUsersPage } from "./users.js";
  * @property {AbortSignal} signal Aborts when the user leaves the page.
  */
 
-const ROLES_BY_RANK = ["viewer", "supervisor", "administrator"];
-
 /** @type {{id: string, title: string, role: string, createPage: (context: PageContext) => Node[]}[]} */
 const PAGES = [
   { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
@@ -40,7 +39,7 @@ const PAGES = [
 const INCIDENTS_PAGE = { id: "incidents", title: "Incident log", createPage: createIncidentsPage };
 
 const session = await startShell();
-const pages = PAGES.filter((page) => ROLES_BY_RANK.indexOf(page.role) <= ROLES_BY_RANK.indexOf(session.user.role));
+const pages = PAGES.filter((page) => includesRole(session.user.role, page.role));
 const links = pages.map((page) => createElement("a", { href: `#${page.id}` }, page.title));
 const navigation = createElement("nav", { "aria-label": "Administration" }, ...links);
 const content = createElement("div", { className: "admin-page" });

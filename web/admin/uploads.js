@@ -3,6 +3,7 @@ import { createElement } from "../lib/dom.js";
 import { describeProgress, formatRequestPath } from "../lib/footage-requests.js";
 import { formatBytes, formatDateTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
+import { includesRole } from "../lib/roles.js";
 import { createActions, createButton, createHeading, createPagedRegion, createRegion, createTable, createTime, PAGE_SIZE } from "./elements.js";
 import { openForm } from "./forms.js";
 import { formatPeriod } from "./retention.js";
@@ -46,7 +47,7 @@ function createGroupRegion(isAdministrator) {
 /** @param {import("./main.js").PageContext} context */
 function createRequestRegion({ session, signal: pageSignal }) {
   const mayCancel = (/** @type {FootageRequest} */ request) =>
-    request.state !== "complete" && (session.user.role !== "viewer" || request.requested_by === session.user.name);
+    request.state !== "complete" && (includesRole(session.user.role, "supervisor") || request.requested_by === session.user.name);
   const region = createPagedRegion("request", async (offset, signal) => {
     /** @type {{requests: FootageRequest[], total_count: number}} */
     const list = await requestJSON("GET", `/footage-requests?offset=${offset}&limit=${PAGE_SIZE}`, undefined, signal);

@@ -6,6 +6,7 @@ import { createElement, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 import { createIcon } from "./icons.js";
 import { isUsingNodeWithoutQuorum } from "./request.js";
+import { includesRole } from "./roles.js";
 
 const SOUND_INTERVAL_MS = 3000;
 
@@ -34,7 +35,7 @@ export function createAlertBanners(user) {
   const soundButton = createElement("button", { hidden: true, "aria-label": "Turn on the alert sound" }, "Turn on sound");
   const banner = createElement("section", { className: "alerts", hidden: true, "aria-label": "Alerts" },
     createElement("header", {}, createIcon("warning"), count, newest, soundButton));
-  const list = new AlertList({ canAcknowledge: user.role !== "viewer" || !user.name.startsWith("token:"), onEmpty: () => (banner.hidden = true) });
+  const list = new AlertList({ canAcknowledge: includesRole(user.role, "supervisor") || !user.name.startsWith("token:"), onEmpty: () => (banner.hidden = true) });
   banner.append(list.element);
   keepUncovered(banner);
 

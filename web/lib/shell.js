@@ -6,6 +6,7 @@ import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
 import { ignoreMisdirectedRepeats } from "./repeated-click.js";
 import { learnAddresses, signOut } from "./request.js";
+import { includesRole } from "./roles.js";
 import { getSavedViewUrl, INCIDENT_HASH } from "./saved-view.js";
 import { createBrand, obtainSession, scheduleRenewal, showCard } from "./sign-in.js";
 
@@ -48,7 +49,7 @@ function createHeader(user) {
 function createTabs(role) {
   const wall = createPageLink("/", "Video wall", "Wall");
   const incidents = createPageLink("/admin/#incidents", "Incident log", "Incidents");
-  const other = role === "viewer" ? createPageLink("/admin/#modems", "Modem use", "Modems") : createPageLink("/admin/", "Administration", "Admin");
+  const other = includesRole(role, "supervisor") ? createPageLink("/admin/", "Administration", "Admin") : createPageLink("/admin/#modems", "Modem use", "Modems");
   const updateLinks = () => {
     const adminLink = location.hash.split("?")[0] === incidents.hash ? incidents : other;
     const wallLink = location.hash === INCIDENT_HASH ? undefined : wall;

@@ -11,7 +11,7 @@ const RENEWAL_RETRY_DELAY_MS = 15_000;
 
 /**
  * @typedef {object} Session
- * @property {{name: string, role: "viewer" | "supervisor" | "administrator", groups: string[]}} user
+ * @property {{name: string, role: "viewer" | "dispatcher" | "supervisor" | "administrator", groups: string[]}} user
  * @property {string[]} addresses
  * @property {boolean} [has_password]
  * @property {number} [renew_within_s]
