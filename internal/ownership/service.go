@@ -143,6 +143,7 @@ func (s *Service) runTick() (nextTickAt media.Instant) {
 			s.health, s.observedAt = health, now
 			s.coordinator.ApplyObservation(now, placement.Observation{
 				Nodes: s.nodes.List(), Peers: s.config.Mesh.ListNodeStates(), Links: s.config.Mesh.Links(), Health: health,
+				Loads: s.config.Mesh.ListLoads(),
 			})
 		}
 		for range len(s.messages) {

@@ -15,6 +15,7 @@ type cameraState struct {
 	record *record.Record
 	// epochAppliedAt is when this process learned of record.Configuration.
 	epochAppliedAt media.Instant
+	ownerChanges   ownerChangeCount
 	// countedConfiguration is the one under which the view counts the camera: the requested or proposed one
 	// if there is one, so that the choices within a batch see each other.
 	countedConfiguration record.Configuration

@@ -42,6 +42,7 @@ type testCluster struct {
 type testNode struct {
 	*Coordinator
 	domain string
+	load   mesh.Load
 	update Update
 	// isStopped is set for a node that takes no input.
 	isStopped bool
@@ -69,8 +70,9 @@ func (c *testCluster) isConnected(a, b *testNode) bool {
 
 func (c *testCluster) observeNodes() {
 	for _, n := range c.nodes {
-		observation := placement.Observation{}
+		observation := placement.Observation{Loads: map[mesh.NodeID]mesh.Load{}}
 		for _, peer := range c.nodes {
+			observation.Loads[peer.self.Node] = peer.load
 			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node, FailureDomain: peer.domain, Voter: true})
 			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer)}
 			state.IsLate, state.WentSilent = c.lateLinks[link{peer.self.Node, n.self.Node}], !state.Reachable

@@ -178,6 +178,9 @@ func (c *Coordinator) replaceRecord(camera *cameraState, next *record.Record) {
 	if previous == nil || previous.Configuration != next.Configuration {
 		camera.epochAppliedAt, camera.status.IsSynchronized, camera.promises = c.now, false, promises{}
 		camera.isClaimed, camera.isSending, camera.requestedConfiguration, camera.adoption = false, false, record.Configuration{}, adoption{}
+		if previous != nil && previous.IsAssigned() && previous.Owner != next.Owner {
+			camera.ownerChanges.addChange(c.now)
+		}
 		if next.IsEpochAhead && next.Owner == c.self {
 			c.statistics.Changes[ReasonPromise]++
 		}

@@ -151,7 +151,7 @@ func (c *Coordinator) getTakeoverTime(camera *cameraState) media.Instant {
 		return media.Never
 	// A watched camera does not wait for the suspicion if a second sign confirms a late heartbeat.
 	case camera.isWatched() && (c.isLate(current.Owner) && c.now < camera.ownerMissedUntil || c.isLateWithItsDomain(current.Owner)):
-		return c.view.MajorityReachedAt().Add(partialPartitionDelay)
+		return max(c.view.MajorityReachedAt().Add(partialPartitionDelay), c.getToleranceEnd(camera, c.view.Node(current.Owner.Node)))
 	case !c.mayStandbyMissOwner(current.Configuration):
 		return media.Never
 	default:

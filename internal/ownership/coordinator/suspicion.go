@@ -57,9 +57,9 @@ func (c *Coordinator) getSuspicionTime(camera *cameraState, member mesh.Member) 
 	if node == nil || node.Reachable {
 		return camera.epochAppliedAt.Add(restartDelay)
 	}
-	suspectedAt := node.ChangedAt
+	suspectedAt := max(node.ChangedAt, c.getToleranceEnd(camera, node))
 	if !camera.isWatched() {
-		suspectedAt = suspectedAt.Add(node.SuspicionDelay())
+		suspectedAt = max(suspectedAt, node.ChangedAt.Add(node.SuspicionDelay()))
 	}
 	// Nodes that were absent together return a few heartbeats apart.
 	return max(suspectedAt, c.view.MajorityReachedAt().Add(partialPartitionDelay))

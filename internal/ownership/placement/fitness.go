@@ -136,6 +136,12 @@ func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
 			return 0
 		}
 		return to.StableAt()
+	case pausesAsMuch(to, from):
+		// The pauses probably explain the slowness, and would make the next node as slow. A slow port lasts.
+		if from.Health.Degraded && to.hasRoom() {
+			return max(from.GetSheddingTime(), to.TrustedAt())
+		}
+		return media.Never
 	case urgency == UrgencyWatched && (to.hasRoom() || from.Health.Degraded && !isAsBusy(to, from)):
 		// Load that has just made one node slow would make the next one slow, and come back.
 		return to.probation.getRecoveryTime()
@@ -148,6 +154,12 @@ func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
 
 func isAsBusy(node, other *Node) bool {
 	return node.Health.Overloaded && other.Health.Overloaded || !node.Load.HasRoom() && !other.Load.HasRoom()
+}
+
+// pausesAsMuch reports whether other pauses often, and node at least half as much. Nodes that other processes starve use little CPU time.
+func pausesAsMuch(node, other *Node) bool {
+	const minPauseMs = 500
+	return other.Load.PauseMs >= minPauseMs && 2*node.Load.PauseMs >= other.Load.PauseMs
 }
 
 func newHandOver(members Members, dueAt media.Instant) HandOver {

@@ -98,3 +98,14 @@ func TestWatchedCameraLeavesForNoNodeThatIsAsShortOrWasJustSlow(t *testing.T) {
 	planAfter(time.Second, mesh.Health{}, degraded)
 	assert.Equal(t, StableDuration, planAfter(5*time.Second, degraded, mesh.Health{}).DueAt.Sub(now))
 }
+
+func TestWatchedCameraLeavesForANodeThatPausesAsMuchOnlyAfterLastingDegradation(t *testing.T) {
+	for replicaPauseMs, expectedDelay := range map[uint32]time.Duration{100: 0, 900: lastingDegradation} {
+		view, now := NewView(mesh.Member{Node: 2, Process: 1}), media.Instant(0).Add(time.Minute)
+		observeNodes(view, 0, make([]string, 3), make([]mesh.Health, 3))
+		observeNodes(view, now, make([]string, 3), []mesh.Health{{Degraded: true}, {}, {}})
+		view.ApplyLoads(map[mesh.NodeID]mesh.Load{1: {PauseMs: 1000}, 2: {PauseMs: replicaPauseMs}})
+		next := view.PlanHandOver(1, Members{view.Node(1), view.Node(2), view.Node(3)}, UrgencyWatched, true)
+		assert.Equal(t, expectedDelay, max(next.DueAt.Sub(now), 0), "replicaPauseMs=%d", replicaPauseMs)
+	}
+}

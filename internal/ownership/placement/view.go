@@ -23,7 +23,9 @@ type Node struct {
 	mesh.PeerState
 	// ChangedAt is when Reachable or the process last changed.
 	ChangedAt media.Instant
-	// Load is from the last View.ApplyLoads.
+	// LateSince is when the node's heartbeats became late. It is media.Never while they are on time, and after a closed connection.
+	LateSince media.Instant
+	// Load is from the last Observation or View.ApplyLoads.
 	Load mesh.Load
 	// fitSince is when Penalty last became zero.
 	fitSince media.Instant
@@ -72,6 +74,8 @@ type Observation struct {
 	Peers, Links []mesh.PeerState
 	// Health is this process's own.
 	Health mesh.Health
+	// Loads, if not nil, is the result of mesh.Mesh.ListLoads.
+	Loads map[mesh.NodeID]mesh.Load
 }
 
 // ApplyObservation replaces the nodes' states.
@@ -82,7 +86,7 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 	for _, info := range observation.Nodes {
 		node := previous[info.ID]
 		if node == nil {
-			node = &Node{ChangedAt: now}
+			node = &Node{ChangedAt: now, LateSince: media.Never}
 		}
 		node.Info, node.isReachedByLink, v.nodesByID[info.ID] = info, false, node
 		if info.ID == v.self.Node {
@@ -120,7 +124,11 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(v.nodes); v.reachesMajority && !reachedMajority {
 		v.majorityReachedAt = now
 	}
-	v.markUnsteadyNodes()
+	if observation.Loads != nil {
+		v.ApplyLoads(observation.Loads)
+	} else {
+		v.markUnsteadyNodes()
+	}
 	v.updateSubclusters(now, observation.Nodes)
 }
 
@@ -132,6 +140,12 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 		n.probation.recordTrouble(now)
 	case n.Reachable && n.IsLate && !state.IsLate:
 		n.damping.recordLateness(now)
+	}
+	switch {
+	case state.Member != n.Member || state.Reachable && !state.IsLate:
+		n.LateSince = media.Never
+	case state.Reachable || n.Reachable && state.WentSilent:
+		n.LateSince = min(n.LateSince, now)
 	}
 	n.hasBeenReachable = state.Reachable || n.hasBeenReachable && state.Member == n.Member
 	n.probation.observeHealth(now, n.Health, state.Health)
