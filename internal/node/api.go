@@ -13,7 +13,7 @@ import (
 )
 
 func (n *node) buildAPI() error {
-	listener, err := n.listenTCP("api.listen", n.settings.API.Listen)
+	listener, err := n.listenForViewers("api.listen", n.settings.API.Listen)
 	if err != nil {
 		return err
 	}

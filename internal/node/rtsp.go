@@ -18,7 +18,7 @@ func (n *node) buildRTSP() error {
 		if port.address == "" {
 			continue
 		}
-		listener, err := n.listenTCP(port.setting, port.address)
+		listener, err := n.listenForViewers(port.setting, port.address)
 		if err != nil {
 			return err
 		}

@@ -16,6 +16,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/route"
 	"example.com/fieldcam/internal/envproxy"
+	"example.com/fieldcam/internal/tcpcongestion"
 	"example.com/fieldcam/internal/wait"
 	"example.com/fieldcam/internal/wire"
 )
@@ -104,10 +105,9 @@ func (m *Modem) dialTunnel(ctx context.Context, via *route.Route) (*websocket.Co
 	return connection, nil
 }
 
-// tuneStream asks for BBR, which does not take radio loss for congestion. The kernel may lack it, or keep it for
-// privileged processes.
+// tuneStream leaves the default of each option that the kernel refuses.
 func tuneStream(descriptor uintptr) {
-	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+	_ = tcpcongestion.SelectBBR(int(descriptor))
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegmentSize)
 }
