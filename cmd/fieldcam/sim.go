@@ -106,7 +106,7 @@ func (f *scenarioFlags) loadScenario(path string, hasSeed bool) (*scenario.Scena
 }
 
 func (f *simFlags) runScenario(command *cobra.Command, spec *scenario.Scenario) (err error) {
-	if spec.HasViewerLinks() && !sim.IsInNamespace() {
+	if spec.NeedsNamespace() && !sim.IsInNamespace() {
 		exitCode, err := sim.RerunInNamespace(command.Context())
 		if err == nil && exitCode != 0 {
 			return addExitCode(fmt.Errorf("the run in its network namespace ended with exit code %d", exitCode), exitCode)

@@ -16,6 +16,15 @@ func (r *run) recordBottleneck(usage link.Usage) {
 	}
 }
 
+func (r *localRun) recordPortUsage(n *localNode) {
+	port := r.cluster.Port(n.index)
+	r.recordBottleneck(link.Usage{ServedBytes: float64(port.CountLimitedBytes()), CapacityBytes: n.sumPortCapacity(r.history.End)})
+	if packets := port.GetPacketUsage(); packets.OfferedCount > 0 {
+		r.printProgress("node %d: %d packets under the packet limit, of which %d were dropped", n.index, packets.OfferedCount, packets.DroppedCount)
+		r.recordBottleneck(link.Usage{ServedBytes: packets.BusyTime.Seconds(), CapacityBytes: packets.LimitedTime.Seconds()})
+	}
+}
+
 // sumPortCapacity returns the bytes that the node's port could carry, each way, under its rate limits before runEnd.
 func (n *localNode) sumPortCapacity(runEnd media.Instant) (totalBytes float64) {
 	var changes []media.Instant

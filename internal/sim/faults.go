@@ -143,10 +143,14 @@ func (r *localRun) addNodes(ctx context.Context, count int) error {
 	return nil
 }
 
-func newDegradation(event scenario.Event) link.Degradation {
+func (n *localNode) newDegradation(action plan.Action) link.Degradation {
+	event := action.Event
 	degradation := link.Degradation{Delay: scenario.Milliseconds(event.ExtraDelayMs), Jitter: scenario.Milliseconds(event.JitterMs)}
 	if event.MbitS != nil {
 		degradation.BytesPerSecond = scenario.BytesPerSecond(*event.MbitS * 1000)
+	}
+	if event.PacketsPerS != nil {
+		degradation.Packets = link.NewPacketLimit(event, action.Seed.Derive("node", n.index))
 	}
 	return degradation
 }
@@ -193,11 +197,11 @@ func (n *localNode) beginFault(action plan.Action, start media.Instant) (faultIn
 	case scenario.NodePause:
 		err = n.cluster.Pause(n.index)
 	case scenario.NodeDegrade:
-		n.cluster.Port(n.index).AddDegradation(newDegradation(action.Event))
+		n.cluster.Port(n.index).AddDegradation(n.newDegradation(action))
 	}
 	n.record.Faults = append(n.record.Faults, history.Fault{
 		Type: string(action.Type), Disk: action.Disk, Start: start, End: media.Never, Recovered: media.Never, IsSiteWide: action.Site != nil,
-		BytesPerSecond: newDegradation(action.Event).BytesPerSecond,
+		BytesPerSecond: n.newDegradation(action).BytesPerSecond,
 	})
 	return len(n.record.Faults) - 1, err
 }
@@ -208,7 +212,7 @@ func (n *localNode) endFault(action plan.Action, faultIndex int, end media.Insta
 	defer n.faultMutex.Unlock()
 	n.record.Faults[faultIndex].End = end
 	if action.Type == scenario.NodeDegrade {
-		n.cluster.Port(n.index).RemoveDegradation(newDegradation(action.Event))
+		n.cluster.Port(n.index).RemoveDegradation(n.newDegradation(action))
 	}
 	if n.activeFaults[action.Type]--; n.activeFaults[action.Type] > 0 {
 		return nil

@@ -82,7 +82,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 
 	r := &localRun{run: newRun(plan.Build(spec), options.Progress), options: options}
 	r.target, r.snapshotDisksOnce, r.profilesNodes = r, sync.OnceValue(r.snapshotDisks), options.ProfilesNodes
-	if spec.HasViewerLinks() {
+	if spec.NeedsNamespace() {
 		if err := r.prepareNamespace(); err != nil {
 			return nil, err
 		}
@@ -109,6 +109,13 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, r.viewerLinks.Close()) }()
+	}
+	if spec.HasPacketLimits() {
+		network, startErr := r.startNodeNetwork()
+		if startErr != nil {
+			return nil, startErr
+		}
+		defer func() { err = errors.Join(err, network.Close()) }()
 	}
 	r.addViewers()
 	r.addConsoles()
@@ -142,7 +149,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 		MemoryMiB:        spec.NodeMemoryMiB,
 		ReorderBudgetMiB: spec.ReorderBudgetMiB,
 		Partitionable:    spec.HasEvent(scenario.NodePartition),
-		Degradable:       spec.HasEvent(scenario.NodeDegrade),
+		Degradable:       spec.HasEvent(scenario.NodeDegrade) && !spec.HasPacketLimits(),
 		Configure:        r.configureNode,
 
 		MinProxyWorkerCount: int(bytesPerSecond / videoBytesPerProxyWorker),
@@ -235,7 +242,7 @@ func (r *localRun) completeHistory(ctx context.Context) error {
 	}
 	r.recordFinalNodeStates()
 	for _, n := range r.processes {
-		r.recordBottleneck(link.Usage{ServedBytes: float64(r.cluster.Port(n.index).CountLimitedBytes()), CapacityBytes: n.sumPortCapacity(r.history.End)})
+		r.recordPortUsage(n)
 	}
 	if r.options.HistoryDirectory == "" {
 		return nil

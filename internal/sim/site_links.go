@@ -22,7 +22,7 @@ type siteLinks struct {
 
 // newSiteLinks returns nil if nothing ever delays, limits or cuts traffic between sites, which then needs no proxy.
 func newSiteLinks(spec *scenario.Scenario) *siteLinks {
-	if spec.Sites == nil || spec.Sites.RoundTripMs == 0 && spec.Sites.MbitS == nil && !spec.HasEvent(scenario.SiteLink) {
+	if !spec.HasSiteLinks() {
 		return nil
 	}
 	s := &siteLinks{spec: spec}

@@ -19,6 +19,8 @@ type Degradation struct {
 	Delay, Jitter time.Duration
 	// BytesPerSecond is 0 for an unlimited rate.
 	BytesPerSecond float64
+	// Packets is zero for no limit. Under one, each call of Send or Receive is one packet.
+	Packets PacketLimit
 }
 
 // NodePort models the network port that all traffic of one node shares. The zero value passes
@@ -30,6 +32,7 @@ type NodePort struct {
 	mutex         sync.Mutex
 	degradations  []Degradation
 	send, receive portQueue
+	packets       packetQueue
 	lastDelivery  media.Instant
 }
 
@@ -47,11 +50,19 @@ func (p *NodePort) CountLimitedBytes() int {
 	return max(p.send.limitedBytes, p.receive.limitedBytes)
 }
 
+// GetPacketUsage covers the packet limits that have ended.
+func (p *NodePort) GetPacketUsage() PacketUsage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.packets.usage
+}
+
 // AddDegradation starts a degradation. Where several overlap, delays add and the lowest rate applies.
 func (p *NodePort) AddDegradation(degradation Degradation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.degradations = append(p.degradations, degradation)
+	p.packets.selectLimit(media.Now(), p.degradations)
 	p.wasDegraded.Store(true)
 }
 
@@ -61,6 +72,7 @@ func (p *NodePort) RemoveDegradation(degradation Degradation) {
 	defer p.mutex.Unlock()
 	index := slices.Index(p.degradations, degradation)
 	p.degradations = slices.Delete(p.degradations, index, index+1)
+	p.packets.selectLimit(media.Now(), p.degradations)
 }
 
 // Send returns when size bytes that the node sends at now reach their destination. If the queue is
@@ -94,6 +106,10 @@ func (p *NodePort) Receive(now media.Instant, size int) (delivery media.Instant,
 func (p *NodePort) enqueueBytes(q *portQueue, now media.Instant, size int) (media.Instant, bool) {
 	if q.busyUntil.Sub(now) > NodeQueueLimit {
 		return q.busyUntil.Add(-NodeQueueLimit), false
+	}
+	now, isAccepted := p.packets.enqueuePacket(now)
+	if !isAccepted {
+		return now, false
 	}
 	var serviceTime time.Duration
 	for _, degradation := range p.degradations {

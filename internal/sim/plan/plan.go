@@ -43,6 +43,8 @@ type Plan struct {
 type Action struct {
 	scenario.Event
 	Start media.Instant
+	// Seed is for the values that are drawn during the run.
+	Seed scenario.Seed
 	// Cameras holds the index of each camera to revoke, or of each replay client's camera.
 	Cameras []int
 	// NodeOrders holds, for each client of the action, the order in which it tries the nodes.
@@ -65,15 +67,16 @@ func Build(spec *scenario.Scenario) *Plan {
 	p.addCameras()
 	p.addViewers()
 	for i, event := range spec.Events {
-		p.addEvent(event, spec.Seed.Derive("event", i).NewRandom("targets"))
+		p.addEvent(event, spec.Seed.Derive("event", i))
 	}
 	p.delayAlertsToRuns()
 	p.addConsoles()
 	return p
 }
 
-func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
-	action := Action{Event: event, Start: p.Measured.Start.Add(event.At.Duration())}
+func (p *Plan) addEvent(event scenario.Event, seed scenario.Seed) {
+	random := seed.NewRandom("targets")
+	action := Action{Event: event, Seed: seed, Start: p.Measured.Start.Add(event.At.Duration())}
 	candidates := p.shuffleCameras(event.Group, random)
 	switch event.Type {
 	case scenario.SiteLimit: // It is part of link.Site.

@@ -58,7 +58,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	NodeKill:      {[]string{"node"}, []string{"duration_s", "disk"}},
 	NodePause:     {[]string{"node", "duration_s"}, nil},
 	NodePartition: {[]string{"node", "duration_s"}, nil},
-	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s"}},
+	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s", "packets_per_s", "queue_ms", "stall_ms", "stall_interval_s"}},
 	SiteLimit:     {[]string{"duration_s", "mbit_s"}, []string{"queue_ms", "paths"}},
 	ArchiveOutage: {[]string{"duration_s"}, nil},
 
@@ -94,6 +94,10 @@ type Event struct {
 	// MbitS is nil for an unlimited rate.
 	MbitS   *float64 `json:"mbit_s"`
 	QueueMs float64  `json:"queue_ms"`
+	// PacketsPerS is nil for an unlimited rate, and StallMs for a port that never stalls.
+	PacketsPerS   *float64 `json:"packets_per_s"`
+	StallMs       *Range   `json:"stall_ms"`
+	StallInterval Seconds  `json:"stall_interval_s"`
 	// Site, unless nil, replaces Node.
 	Site  *int    `json:"site"`
 	Sites []int   `json:"sites"`
@@ -136,8 +140,29 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 	if e.Type == SiteLimit && present["queue_ms"] == nil {
 		e.QueueMs = 50
 	}
+	if e.Type == NodeDegrade {
+		if err := e.completePacketLimit(present); err != nil {
+			return err
+		}
+	}
 	if present["count"] != nil && e.Count < 1 {
 		return fmt.Errorf("%s event: count is %d, expected at least 1", e.Type, e.Count)
+	}
+	return nil
+}
+
+// completePacketLimit sets the defaults of the fields that go with packets_per_s, and refuses them without it.
+func (e *Event) completePacketLimit(present map[string]any) error {
+	for _, name := range []string{"queue_ms", "stall_ms", "stall_interval_s"} {
+		if present[name] != nil && e.PacketsPerS == nil {
+			return fmt.Errorf("%s event: field %q requires \"packets_per_s\"", e.Type, name)
+		}
+	}
+	if present["queue_ms"] == nil {
+		e.QueueMs = 200
+	}
+	if present["stall_interval_s"] == nil {
+		e.StallInterval = 1
 	}
 	return nil
 }

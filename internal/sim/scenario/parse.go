@@ -85,7 +85,7 @@ func decodeStrictly(objectName string, data []byte, target any) error {
 // UnmarshalJSON implements json.Unmarshaler.
 func (s *Scenario) UnmarshalJSON(data []byte) error {
 	type fields Scenario
-	*s = Scenario{Nodes: 3, NodeMemoryMiB: 1024, Landing: LandingRandom, Warmup: 5, Drain: 120}
+	*s = Scenario{Nodes: 3, NodeMemoryMiB: 1024, NodeMTU: 1500, Landing: LandingRandom, Warmup: 5, Drain: 120}
 	return decodeStrictly("top level", data, (*fields)(s))
 }
 

@@ -29,6 +29,8 @@ type Scenario struct {
 	Seed          Seed   `json:"seed"`
 	Nodes         int    `json:"nodes"`
 	NodeMemoryMiB int    `json:"node_memory_mib"`
+	// NodeMTU applies to the TCP of nodes with a packet limit.
+	NodeMTU int `json:"node_mtu"`
 	// ReorderBudgetMiB is 0 for the node's default.
 	ReorderBudgetMiB float64 `json:"reorder_budget_mib"`
 	Landing          string  `json:"landing"`
@@ -172,6 +174,14 @@ func (s *Scenario) CaptureEnd() time.Duration { return s.Warmup.Duration() + s.D
 func (s *Scenario) HasEvent(eventType EventType) bool {
 	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Type == eventType })
 }
+
+// HasPacketLimits reports whether any event limits the packet rate of a node.
+func (s *Scenario) HasPacketLimits() bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.PacketsPerS != nil })
+}
+
+// NeedsNamespace reports whether TCP packets pass a TUN device, which requires a network namespace.
+func (s *Scenario) NeedsNamespace() bool { return s.HasViewerLinks() || s.HasPacketLimits() }
 
 // HasViewerLinks reports whether any viewer's packets pass a link.
 func (s *Scenario) HasViewerLinks() bool {

@@ -22,7 +22,7 @@ func TestParseAppliesDefaults(t *testing.T) {
 		`, "viewers": [{"count": 2}], "events": [{"at_s": 1, "type": "node_kill", "node": "busiest"}]`))
 	require.NoError(t, err)
 	assert.Equal(t, &Scenario{
-		Nodes: 3, NodeMemoryMiB: 1024, Landing: "random", Warmup: 5, Duration: 10, Drain: 120,
+		Nodes: 3, NodeMemoryMiB: 1024, NodeMTU: 1500, Landing: "random", Warmup: 5, Duration: 10, Drain: 120,
 		Cameras: []CameraGroup{{
 			Group: "patrol", Count: 10, BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1,
 			Upload: UploadContinuous,

@@ -16,6 +16,11 @@ func (s *Scenario) CountSites() int {
 	return s.Sites.Count
 }
 
+// HasSiteLinks reports whether anything ever delays, limits or cuts traffic between sites.
+func (s *Scenario) HasSiteLinks() bool {
+	return s.Sites != nil && (s.Sites.RoundTripMs != 0 || s.Sites.MbitS != nil || s.HasEvent(SiteLink))
+}
+
 // GetSite returns the site of the node with the given index. The first Nodes form consecutive blocks,
 // and those of node_add events go to the sites in turn.
 func (s *Scenario) GetSite(nodeIndex int) int {

@@ -253,6 +253,7 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	if event.MbitS != nil {
 		v.checkBetween(prefix+"mbit_s", *event.MbitS, 0.1, maxKbps)
 	}
+	v.checkPacketLimit(prefix, event, s)
 	v.checkBetween(prefix+"capacity_factor", event.CapacityFactor, 0, 1000)
 	if event.Loss != nil {
 		v.checkRange(prefix+"loss", *event.Loss, 0, 1)
