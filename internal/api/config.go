@@ -25,13 +25,13 @@ import (
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/gateway/registry"
+	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest/tunnel"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
-	"example.com/fieldcam/internal/shortage/controller"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/wire"
 )
@@ -69,9 +69,8 @@ type Config struct {
 	Upload    *upload.Service
 	Directory *directory.Directory
 	Gateways  *registry.Service
-	// ListShortages returns the scopes in which uploads are limited.
-	ListShortages func() []controller.Shortage
-	Live          LiveHandler
+	Monitor   *health.Monitor
+	Live      LiveHandler
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 
@@ -84,9 +83,7 @@ type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
 	Links() []mesh.PeerState
-	ListNodeStates() []mesh.PeerState
 	GetNodeState(node mesh.NodeID) mesh.PeerState
-	ClockOffsets() map[mesh.NodeID]time.Duration
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }
 

@@ -74,14 +74,3 @@ func (s *Server) reportGateway(c *call, report client.GatewayReport) (client.Gat
 func (s *Server) claimCamera(c *call, claim client.GatewayClaim) (noContent, error) {
 	return noContent{}, s.Gateways.GrantClaim(c.ctx, c.gateway, claim)
 }
-
-// listGatewayAlarms tells dispatchers only of an outage that they notice.
-func (s *Server) listGatewayAlarms(role auth.Role) (alarms alarmList) {
-	names, isTotal := s.Gateways.ListOutages()
-	alarms.add(isTotal, client.AlarmGatewayDown, "Every gateway is down, so their cameras and callers' links do not work: %s.", formatSample(names, len(names)))
-	alarms.add(!isTotal && len(names) > 0 && role == administrator, client.AlarmGatewayDown, "Gateway down: %s.", formatSample(names, len(names)))
-	copied := s.Gateways.ListCopies()
-	alarms.add(len(copied) > 0 && role == administrator, client.AlarmGatewayCopied,
-		"Several hosts run as one gateway, and take cameras from each other: %s.", formatSample(copied, len(copied)))
-	return alarms
-}

@@ -14,6 +14,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/directory"
+	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -26,7 +27,7 @@ var (
 		reflect.TypeFor[[]byte]():             {"type": "string", "format": "byte"},
 		reflect.TypeFor[client.Timestamp]():   {"type": "string", "format": "date-time"},
 		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": directory.CameraStates},
-		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": alarmKinds},
+		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": health.AlarmKinds},
 		reflect.TypeFor[client.Track]():       {"type": "string", "enum": listTrackNames()},
 		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, dispatcher, supervisor, administrator}},
 	}

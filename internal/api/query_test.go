@@ -37,3 +37,12 @@ func FuzzReadQuery(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseViewRequest(f *testing.F) {
+	f.Add([]byte(`{"cameras":[1],"list":{"words":"a","limit":40},"area":{"west":170,"south":-1,"east":-170,"north":1}}`))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if view, err := parseViewRequest(message); err == nil && view.List != nil {
+			require.True(t, view.List.Offset >= 0 && view.List.Limit > 0)
+		}
+	})
+}

@@ -51,7 +51,6 @@ type Server struct {
 	streams        streamSet
 	searchSeries   searchSeriesSet
 	viewCount      atomic.Int64
-	reports        atomic.Pointer[decodedReports]
 	metrics        requestMetrics
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service
@@ -88,7 +87,6 @@ func New(config Config) (*Server, error) {
 		}
 	}
 	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
-	config.Registry.MustRegister(stateCollector{s})
 	mux := s.newMux()
 	s.acceptForwardedRequests(mux)
 	s.configureHTTP(mux, tlsConfig)

@@ -1,16 +1,14 @@
 package api
 
 import (
-	"fmt"
 	"io"
 	"slices"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/directory"
+	"example.com/fieldcam/internal/health"
 )
 
 func (s *Server) checkLiveness(c *call) error {
@@ -42,14 +40,14 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	if summary.IsPartial {
 		c.markLocalAnswer()
 	}
-	state := s.readClusterState()
-	storage := state.storage
+	state := s.Monitor.ReadState()
+	storage := state.Storage
 	status := client.Status{
 		Version:      s.Version,
 		Time:         s.getClusterTime(),
-		HasQuorum:    state.hasQuorum,
-		Alarms:       s.listAlarms(state, c.principal.Grant),
-		Nodes:        state.nodes,
+		HasQuorum:    state.HasQuorum,
+		Alarms:       s.Monitor.ListAlarms(state, c.principal.Grant),
+		Nodes:        state.Nodes,
 		CameraTotals: describeTotals(summary),
 		Archive:      describeArchive(storage.Archive),
 		Storage: client.StorageStatus{
@@ -59,7 +57,7 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 			SingleDomainBytes: storage.SingleDomainBytes, RepairDeferredBytes: storage.DeferredBytes,
 		},
 	}
-	status.Advice, status.CriticalDomains = adviseOnLayout(s.Nodes.List())
+	status.Advice, status.CriticalDomains = health.AdviseOnLayout(s.Nodes.List())
 	loads := s.Ownership.Loads()
 	for index, node := range status.Nodes {
 		status.Nodes[index].OwnedCameraCount = loads[mesh.NodeID(node.ID)].Owned
@@ -72,24 +70,6 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	return status, nil
 }
 
-func adviseOnLayout(nodes []control.NodeInfo) (sentences, criticalDomains []string) {
-	advice := voters.AssessDomains(nodes)
-	if advice.Text != "" {
-		sentences = append(sentences, advice.Text)
-	}
-	open := control.ListOpenSubclusters(nodes)
-	for _, subcluster := range control.ListSubclusters(nodes) {
-		switch servingCount := len(control.FilterNodes(control.FilterSubcluster(nodes, subcluster), control.NodeInfo.IsServing)); {
-		case servingCount > control.MaxSubclusterSize:
-			sentences = append(sentences, fmt.Sprintf("Subcluster %d has %d nodes, more than %d. To divide it, drain and remove %d of them, and join them again.",
-				subcluster, servingCount, control.MaxSubclusterSize, servingCount-control.MaxSubclusterSize))
-		case servingCount > 0 && !slices.Contains(open, subcluster):
-			sentences = append(sentences, fmt.Sprintf("Subcluster %d takes no new cameras until it has 3 nodes in 2 failure domains.", subcluster))
-		}
-	}
-	return sentences, advice.CriticalDomains
-}
-
 func describeTotals(summary directory.FleetSummary) client.CameraTotals {
 	totals := client.CameraTotals{
 		CameraCounts: map[client.CameraState]int{}, FullSpoolCount: summary.Totals.FullSpoolCount, BacklogBytes: summary.Totals.BacklogBytes,
@@ -100,4 +80,15 @@ func describeTotals(summary directory.FleetSummary) client.CameraTotals {
 		totals.CameraCounts[state] = summary.Totals.CountByState[index]
 	}
 	return totals
+}
+
+func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
+	state := s.Monitor.ReadState()
+	if state.IsPartial() {
+		c.markLocalAnswer()
+	}
+	return client.AlarmList{
+		Alarms: s.Monitor.ListAlarms(state, c.principal.Grant), Addresses: s.Nodes.ListViewerAddresses(),
+		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
+	}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/web"
@@ -28,6 +29,12 @@ func (n *node) buildAPI() error {
 		return err
 	}
 	n.events = ingest.EventRecorder{Log: auditLog, Fleet: n.fleet, NodeName: n.settings.Name, Now: n.readClusterTime}
+	gateways := n.buildGateways()
+	n.health = health.New(health.Config{
+		Mesh: n.mesh, Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum, DescribeRecovery: n.cluster.DescribeRecovery, Health: n.getHealth,
+		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
+		Logger: n.logger, Registerer: n.registry,
+	})
 	n.api, err = api.New(api.Config{
 		Settings:           n.settings,
 		Version:            n.version,
@@ -51,8 +58,8 @@ func (n *node) buildAPI() error {
 		Recording:          n.recording,
 		Upload:             n.upload,
 		Directory:          n.directory,
-		Gateways:           n.buildGateways(),
-		ListShortages:      n.shortage.ListShortages,
+		Gateways:           gateways,
+		Monitor:            n.health,
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,

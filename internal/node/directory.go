@@ -15,7 +15,7 @@ func (n *node) buildDirectory() error {
 		Fleet:            n.fleet,
 		StateDirectory:   n.settings.StateDirectory,
 		ListOwnStatuses:  n.ingest.NewStatusReader(),
-		BuildReport:      func() *directory.Report { return n.api.BuildReport() },
+		BuildReport:      func() *directory.Report { return n.health.BuildReport() },
 		HasQuorum:        func() bool { return !n.lacksQuorum() },
 		LookupRecord:     n.ownership.Lookup,
 		HasKnownFootage:  n.recording.HasKnownFootage,

@@ -27,6 +27,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
@@ -71,6 +72,7 @@ type node struct {
 	fleet     *fleet.Registry
 	recording *recording.Service
 	upload    *upload.Service
+	health    *health.Monitor
 	api       *api.Server
 }
 

@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"testing"
@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
 func TestShortageAlarmNamesLastingBottlenecksAndTheSpoolTime(t *testing.T) {
-	server, state := &Server{}, &clusterState{overview: &directory.Overview{SpoolMinutes: 190},
+	monitor, state := &Monitor{}, &State{Overview: &directory.Overview{SpoolMinutes: 190},
 		shortages: []controller.Shortage{
 			{IsInCluster: true, Duration: time.Minute},
 			{Scope: controller.Scope{Kind: controller.KindCarrier}, Duration: time.Second},
@@ -20,6 +21,6 @@ func TestShortageAlarmNamesLastingBottlenecksAndTheSpoolTime(t *testing.T) {
 		},
 	}
 	require.Equal(t, "Capacity is short: the CPUs or network ports of all nodes; a crowded cell. "+
-		"Unwatched cameras upload slowly. Their spools last at least 3 h.", server.listShortageAlarms(state, viewer)[0].Message)
-	require.Contains(t, server.listShortageAlarms(state, administrator)[0].Message, "the cell near 40.00, -100.00")
+		"Unwatched cameras upload slowly. Their spools last at least 3 h.", monitor.listShortageAlarms(state, auth.RoleViewer)[0].Message)
+	require.Contains(t, monitor.listShortageAlarms(state, auth.RoleAdministrator)[0].Message, "the cell near 40.00, -100.00")
 }

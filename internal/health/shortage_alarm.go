@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"fmt"
@@ -16,14 +16,14 @@ import (
 const minShortageDuration = 5 * time.Second
 
 // listShortageAlarms returns at most one alarm, which names every bottleneck.
-func (s *Server) listShortageAlarms(state *clusterState, role auth.Role) (alarms alarmList) {
+func (m *Monitor) listShortageAlarms(state *State, role auth.Role) (alarms alarmList) {
 	var names []string
 	effect := "Unwatched cameras upload slowly"
 	for _, shortage := range state.shortages {
 		if shortage.Duration < minShortageDuration {
 			continue
 		}
-		if names = append(names, s.describeBottleneck(shortage, role)); shortage.ReducesQuality {
+		if names = append(names, m.describeBottleneck(shortage, role)); shortage.ReducesQuality {
 			effect = "The least watched feeds are at their low rate, and unwatched cameras upload slowly"
 		}
 	}
@@ -32,15 +32,15 @@ func (s *Server) listShortageAlarms(state *clusterState, role auth.Role) (alarms
 	}
 	if len(names) > 0 {
 		alarms.add(true, client.AlarmShortage, "Capacity is short: %s. %s.%s",
-			strings.Join(names, "; "), effect, describeSpoolTime(state.overview.SpoolMinutes))
+			strings.Join(names, "; "), effect, describeSpoolTime(state.Overview.SpoolMinutes))
 	}
 	return alarms
 }
 
 // describeBottleneck gives a cell's position only to administrators, since it is that of a camera.
-func (s *Server) describeBottleneck(shortage controller.Shortage, role auth.Role) string {
+func (m *Monitor) describeBottleneck(shortage controller.Shortage, role auth.Role) string {
 	switch {
-	case shortage.Kind == controller.KindCell && role == administrator:
+	case shortage.Kind == controller.KindCell && role == auth.RoleAdministrator:
 		return fmt.Sprintf("the cell near %.2f, %.2f", shortage.Position.Latitude, shortage.Position.Longitude)
 	case shortage.Kind == controller.KindCell:
 		return "a crowded cell"
@@ -52,7 +52,7 @@ func (s *Server) describeBottleneck(shortage controller.Shortage, role auth.Role
 		return fmt.Sprintf("the link between sites %s and %s", shortage.Sites[0], shortage.Sites[1])
 	case shortage.Kind == controller.KindNode:
 		name := fmt.Sprint(shortage.Node)
-		for _, node := range s.Nodes.List() {
+		for _, node := range m.config.Nodes.List() {
 			if controller.NodeID(node.ID) == shortage.Node {
 				name = node.Name
 			}

@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"fmt"
@@ -60,7 +60,10 @@ func areSitesCutOff(first, second []mesh.PeerState) bool {
 }
 
 func (l *alarmList) addCutLinks(links [][2]string) {
-	names := convertSlice(links[:min(len(links), maxNamedCount)], func(link [2]string) string { return link[0] + " and " + link[1] })
+	var names []string
+	for _, link := range links[:min(len(links), maxNamedCount)] {
+		names = append(names, link[0]+" and "+link[1])
+	}
 	if len(links) > len(names) {
 		names = append(names, fmt.Sprintf("%d more pairs", len(links)-len(names)))
 	}

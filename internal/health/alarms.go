@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"fmt"
@@ -29,7 +29,8 @@ const (
 	maxUngroupedCount = 3
 )
 
-var alarmKinds = []client.AlarmKind{
+// AlarmKinds lists every kind of alarm.
+var AlarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
@@ -45,43 +46,32 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 	}
 }
 
-func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
-	state := s.readClusterState()
-	if state.overview.PartialFor >= minPartialDuration {
-		c.markLocalAnswer()
-	}
-	return client.AlarmList{
-		Alarms: s.listAlarms(state, c.principal.Grant), Addresses: s.Nodes.ListViewerAddresses(),
-		Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
-	}, nil
+// ListAlarms returns the alarms for a user with grant.
+func (m *Monitor) ListAlarms(state *State, grant auth.Grant) []client.Alarm {
+	alarms := append(m.computeAlarms(grant.Role, state, m.config.Recording.ListRetention()), m.listGatewayAlarms(grant.Role)...)
+	return append(append(alarms, m.listShortageAlarms(state, grant.Role)...), m.listBudgetAlarms(state.Overview, grant)...)
 }
 
-// listAlarms returns the alarms for a user with grant.
-func (s *Server) listAlarms(state *clusterState, grant auth.Grant) []client.Alarm {
-	alarms := append(s.computeAlarms(grant.Role, state, s.Recording.ListRetention()), s.listGatewayAlarms(grant.Role)...)
-	return append(append(alarms, s.listShortageAlarms(state, grant.Role)...), s.listBudgetAlarms(state.overview, grant)...)
-}
-
-func (s *Server) computeAlarms(role auth.Role, state *clusterState, rules []retention.Rule) []client.Alarm {
-	nodes, storage := state.nodes, state.storage
+func (m *Monitor) computeAlarms(role auth.Role, state *State, rules []retention.Rule) []client.Alarm {
+	nodes, storage := state.Nodes, state.Storage
 	alarms := alarmList{}
 	recovery := ""
-	if !state.hasQuorum {
-		recovery = s.DescribeRecovery()
+	if !state.HasQuorum {
+		recovery = m.config.DescribeRecovery()
 	}
-	alarms.addOutages(nodes, state.hasQuorum, recovery)
+	alarms.addOutages(nodes, state.HasQuorum, recovery)
 	alarms.addNodeFaults(nodes)
 	alarms.addCutLinks(state.cutLinks)
-	alarms.add(state.hasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
+	alarms.add(state.HasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,
 		"Node cut off from the quorum; check its control port: %s.", formatNodeNames(state.cutOffNames, nodes))
-	alarms.add(state.overview.PartialFor >= minPartialDuration, client.AlarmNoIndexNode,
+	alarms.add(state.IsPartial(), client.AlarmNoIndexNode,
 		"This node is cut off from the index nodes. It lacks the states and positions of most cameras, and may lack alerts.")
-	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
-	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
+	alarms.addArchiveFaults(storage.Archive, nodes, role == auth.RoleAdministrator)
+	alarms.add(role == auth.RoleAdministrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
 		days := *storage.DaysLeft
 		alarms.add(days < 1, client.AlarmDiskLow, "The disks will be full in %.1f h. Add storage or set retention.", days*24)
-		alarms.add(role == administrator && days >= 1 && days <= diskWarningDays && s.keepsFootageFor(days, rules),
+		alarms.add(role == auth.RoleAdministrator && days >= 1 && days <= diskWarningDays && m.keepsFootageFor(days, rules),
 			client.AlarmDiskFilling, "The disks will be full in %.1f days. Add storage or set retention.", days)
 	}
 	return alarms
@@ -121,16 +111,16 @@ func formatSample(names []string, totalCount int) string {
 }
 
 // listBudgetAlarms names only cameras of the groups of grant.
-func (s *Server) listBudgetAlarms(overview *directory.Overview, grant auth.Grant) (alarms alarmList) {
+func (m *Monitor) listBudgetAlarms(overview *directory.Overview, grant auth.Grant) (alarms alarmList) {
 	var names []string
 	totalCount := 0
 	for _, group := range slices.Sorted(maps.Keys(overview.OverBudget)) {
-		if grant.Role != administrator || !grant.CoversGroup(group) {
+		if grant.Role != auth.RoleAdministrator || !grant.CoversGroup(group) {
 			continue
 		}
 		totalCount += overview.OverBudget[group].Count
 		for _, id := range overview.OverBudget[group].IDs {
-			if camera := s.Fleet.GetCamera(id); camera != nil && grant.CoversGroup(camera.Group) {
+			if camera := m.config.Fleet.GetCamera(id); camera != nil && grant.CoversGroup(camera.Group) {
 				names = append(names, camera.Name)
 			}
 		}
@@ -141,8 +131,8 @@ func (s *Server) listBudgetAlarms(overview *directory.Overview, grant auth.Grant
 }
 
 // keepsFootageFor reports whether any camera's recordings may go on growing for days.
-func (s *Server) keepsFootageFor(days float64, rules []retention.Rule) bool {
-	groups := s.Fleet.CountByGroup()
+func (m *Monitor) keepsFootageFor(days float64, rules []retention.Rule) bool {
+	groups := m.config.Fleet.CountByGroup()
 	for _, rule := range rules {
 		if float64(rule.Period) < days*float64(timetext.Day) {
 			delete(groups, rule.Group)

@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"fmt"
@@ -21,8 +21,8 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// newStateServer returns node 1 of 60, in 5 subclusters and 3 sites. The first 6 are the voters.
-func newStateServer(isReachable func(control.NodeInfo) bool) *Server {
+// newTestMonitor returns node 1 of 60, in 5 subclusters and 3 sites. The first 6 are the voters.
+func newTestMonitor(isReachable func(control.NodeInfo) bool) *Monitor {
 	knowledge := &nodeKnowledge{}
 	var nodes []control.NodeInfo
 	for index := range 60 {
@@ -35,30 +35,30 @@ func newStateServer(isReachable func(control.NodeInfo) bool) *Server {
 		}
 	}
 	controlState := controltest.NewStore(nodes...)
-	return &Server{Config: Config{
+	return &Monitor{config: Config{
 		Nodes: control.NewNodeTable(controlState, nil, nil), Mesh: knowledge, Fleet: fleet.New(fleet.Config{Store: controlState}),
 		HasQuorum: func() bool { return true }, Health: func() mesh.Health { return mesh.Health{} }, DescribeRecovery: func() string { return "" },
 	}}
 }
 
 func TestClusterStateJoinsTheReportsOfAllSubclusters(t *testing.T) {
-	server := newStateServer(func(control.NodeInfo) bool { return true })
+	monitor := newTestMonitor(func(control.NodeInfo) bool { return true })
 	complete := repair.Status{CheckedAt: 5, RepairComplete: true, RepairProgress: 1}
 	shortage := controller.Shortage{IsInCluster: true, Duration: time.Minute}
 	own := subclusterReport{Storage: complete, Shortages: []controller.Shortage{shortage}}
 	others := map[control.SubclusterID]subclusterReport{1: own, 2: own, 3: own}
-	assert.False(t, server.joinClusterState(&directory.Overview{}, own, others).storage.RepairComplete, "with no report of one subcluster")
+	assert.False(t, monitor.joinState(&directory.Overview{}, own, others).Storage.RepairComplete, "with no report of one subcluster")
 
 	complete.Nodes = []repair.NodeStatus{{Node: 60, Disks: []store.DiskStatus{{FreeBytes: 7}, {Failed: true}}}}
 	others[4] = subclusterReport{Storage: complete}
-	state := server.joinClusterState(&directory.Overview{}, own, others)
-	assert.True(t, state.storage.RepairComplete)
+	state := monitor.joinState(&directory.Overview{}, own, others)
+	assert.True(t, state.Storage.RepairComplete)
 	assert.Equal(t, []controller.Shortage{shortage}, state.shortages)
 	assert.Equal(t, client.NodeStatus{
 		ID: 60, Name: "node60", FailureDomain: "site2", Subcluster: 4, Reachable: true, FreeBytes: 7, FailedDiskCount: 1,
-	}, state.nodes[59])
+	}, state.Nodes[59])
 	assert.Equal(t, []client.Alarm{{Kind: client.AlarmDiskFault, Message: "A disk is full, stalled or failed on: node60."}},
-		server.computeAlarms(viewer, state, nil))
+		monitor.computeAlarms(auth.RoleViewer, state, nil))
 }
 
 func TestAlarmNamesALostSiteAndCountsManyNodes(t *testing.T) {
@@ -66,33 +66,33 @@ func TestAlarmNamesALostSiteAndCountsManyNodes(t *testing.T) {
 		"all 20 nodes of site2, node59":                     func(node control.NodeInfo) bool { return node.FailureDomain != "site2" && node.ID != 59 },
 		"node49, node50, node51, node52, node53 and 7 more": func(node control.NodeInfo) bool { return node.Subcluster != 4 },
 	} {
-		server := newStateServer(isReachable)
-		alarms := server.computeAlarms(viewer, server.joinClusterState(&directory.Overview{}, subclusterReport{}, nil), nil)
+		monitor := newTestMonitor(isReachable)
+		alarms := monitor.computeAlarms(auth.RoleViewer, monitor.joinState(&directory.Overview{}, subclusterReport{}, nil), nil)
 		assert.Equal(t, []client.Alarm{{Kind: client.AlarmNodeDown, Message: "Node down or unreachable: " + expected + "."}}, alarms)
 	}
 }
 
 func TestQuorumIsLostAsSoonAsMostVotersAreUnreachable(t *testing.T) {
-	server := newStateServer(func(node control.NodeInfo) bool { return node.FailureDomain == "site0" })
-	state := server.joinClusterState(&directory.Overview{}, subclusterReport{}, nil)
-	assert.False(t, state.hasQuorum)
-	assert.Equal(t, client.AlarmQuorumLost, server.computeAlarms(viewer, state, nil)[0].Kind)
+	monitor := newTestMonitor(func(node control.NodeInfo) bool { return node.FailureDomain == "site0" })
+	state := monitor.joinState(&directory.Overview{}, subclusterReport{}, nil)
+	assert.False(t, state.HasQuorum)
+	assert.Equal(t, client.AlarmQuorumLost, monitor.computeAlarms(auth.RoleViewer, state, nil)[0].Kind)
 }
 
 func TestBudgetAlarmNamesOnlyAnAdministratorsOwnCameras(t *testing.T) {
-	server := newStateServer(func(control.NodeInfo) bool { return true })
+	monitor := newTestMonitor(func(control.NodeInfo) bool { return true })
 	controlState := controltest.NewStore()
 	for id, group := range map[int]string{1: "patrol", 2: "narcotics"} {
 		_, err := controlState.Commit(t.Context(), control.Put(fmt.Sprint(fleet.CameraKeyPrefix, id),
 			fmt.Appendf(nil, `{"version":1,"value":{"id":%d,"name":"Unit %d","group":%q}}`, id, id, group)))
 		require.NoError(t, err)
 	}
-	server.Fleet = fleet.New(fleet.Config{Store: controlState})
+	monitor.config.Fleet = fleet.New(fleet.Config{Store: controlState})
 	overview := &directory.Overview{OverBudget: map[string]directory.CameraSample{
 		"patrol": {Count: 9, IDs: []media.CameraID{1}}, "narcotics": {Count: 1, IDs: []media.CameraID{2}},
 	}}
-	assert.Empty(t, server.listBudgetAlarms(overview, auth.Grant{Role: viewer, Groups: []string{auth.AllGroups}}))
-	alarms := server.listBudgetAlarms(overview, auth.Grant{Role: administrator, Groups: []string{"patrol"}})
+	assert.Empty(t, monitor.listBudgetAlarms(overview, auth.Grant{Role: auth.RoleViewer, Groups: []string{auth.AllGroups}}))
+	alarms := monitor.listBudgetAlarms(overview, auth.Grant{Role: auth.RoleAdministrator, Groups: []string{"patrol"}})
 	require.Len(t, alarms, 1)
 	assert.Contains(t, alarms[0].Message, "on: Unit 1 and 8 more.")
 }
@@ -102,18 +102,9 @@ func TestAdviceNamesSubclustersThatAreTooLargeOrTooSmall(t *testing.T) {
 	for index := range 16 {
 		nodes = append(nodes, control.NodeInfo{ID: mesh.NodeID(index + 1), Subcluster: control.SubclusterID(index / 15)})
 	}
-	sentences, _ := adviseOnLayout(nodes)
+	sentences, _ := AdviseOnLayout(nodes)
 	assert.Contains(t, sentences, "Subcluster 0 has 15 nodes, more than 12. To divide it, drain and remove 3 of them, and join them again.")
 	assert.Contains(t, sentences, "Subcluster 1 takes no new cameras until it has 3 nodes in 2 failure domains.")
-}
-
-func FuzzParseViewRequest(f *testing.F) {
-	f.Add([]byte(`{"cameras":[1],"list":{"words":"a","limit":40},"area":{"west":170,"south":-1,"east":-170,"north":1}}`))
-	f.Fuzz(func(t *testing.T, message []byte) {
-		if view, err := parseViewRequest(message); err == nil && view.List != nil {
-			require.True(t, view.List.Offset >= 0 && view.List.Limit > 0)
-		}
-	})
 }
 
 func TestAddressesAlternateBetweenFailureDomains(t *testing.T) {

@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"encoding/json"
@@ -24,52 +24,52 @@ type decodedReports struct {
 	bySubcluster map[control.SubclusterID]subclusterReport
 }
 
-// clusterState is one consistent reading of the whole cluster, from which the status and the alarms follow. Taking it calls no peer.
-type clusterState struct {
-	hasQuorum bool
-	nodes     []client.NodeStatus
+// State is one consistent reading of the whole cluster, from which the status and the alarms follow. Taking it calls no peer.
+type State struct {
+	HasQuorum bool
+	Nodes     []client.NodeStatus
+	Storage   repair.Status
+	Overview  *directory.Overview
 	// cutOffNames are the nodes that run and have no quorum.
 	cutOffNames []string
 	cutLinks    [][2]string
-	storage     repair.Status
 	shortages   []controller.Shortage
-	overview    *directory.Overview
 }
 
 // BuildReport returns this node's report of its subcluster, or nil if the cluster has no other.
-func (s *Server) BuildReport() *directory.Report {
-	self, _ := s.Nodes.Get(s.Mesh.Self().Node)
-	if len(control.ListSubclusters(s.Nodes.List())) < 2 {
+func (m *Monitor) BuildReport() *directory.Report {
+	self, _ := m.config.Nodes.Get(m.config.Mesh.Self().Node)
+	if len(control.ListSubclusters(m.config.Nodes.List())) < 2 {
 		return nil
 	}
 	// The node that reaches most of its subcluster knows most.
 	report := &directory.Report{Subcluster: self.Subcluster}
-	for _, peer := range s.Mesh.Peers() {
+	for _, peer := range m.config.Mesh.Peers() {
 		if peer.Reachable {
 			report.Rank++
 		}
 	}
 	var err error
-	if report.Data, err = json.Marshal(s.readOwnSubcluster()); err != nil {
-		s.Logger.Error("cannot encode the report of the subcluster", "error", err)
+	if report.Data, err = json.Marshal(m.readOwnSubcluster()); err != nil {
+		m.config.Logger.Error("cannot encode the report of the subcluster", "error", err)
 		return nil
 	}
 	return report
 }
 
-func (s *Server) readOwnSubcluster() subclusterReport {
-	return subclusterReport{Storage: s.Recording.Status(), Shortages: s.ListShortages()}
+func (m *Monitor) readOwnSubcluster() subclusterReport {
+	return subclusterReport{Storage: m.config.Recording.Status(), Shortages: m.config.ListShortages()}
 }
 
-func (s *Server) decodeReports(overview *directory.Overview) map[control.SubclusterID]subclusterReport {
-	if cached := s.reports.Load(); cached != nil && cached.overview == overview {
+func (m *Monitor) decodeReports(overview *directory.Overview) map[control.SubclusterID]subclusterReport {
+	if cached := m.reports.Load(); cached != nil && cached.overview == overview {
 		return cached.bySubcluster
 	}
 	decoded := &decodedReports{overview, map[control.SubclusterID]subclusterReport{}}
 	for _, received := range overview.Reports {
 		var report subclusterReport
 		if err := json.Unmarshal(received.Data, &report); err != nil {
-			s.Logger.Error("ignored the report of a subcluster", "subcluster", received.Subcluster, "error", err)
+			m.config.Logger.Error("ignored the report of a subcluster", "subcluster", received.Subcluster, "error", err)
 			continue
 		}
 		if received.IsOutdated {
@@ -77,21 +77,22 @@ func (s *Server) decodeReports(overview *directory.Overview) map[control.Subclus
 		}
 		decoded.bySubcluster[received.Subcluster] = report
 	}
-	s.reports.Store(decoded)
+	m.reports.Store(decoded)
 	return decoded.bySubcluster
 }
 
-func (s *Server) readClusterState() *clusterState {
-	overview := s.Directory.GetOverview()
-	return s.joinClusterState(overview, s.readOwnSubcluster(), s.decodeReports(overview))
+// ReadState returns what this node knows now.
+func (m *Monitor) ReadState() *State {
+	overview := m.config.Directory.GetOverview()
+	return m.joinState(overview, m.readOwnSubcluster(), m.decodeReports(overview))
 }
 
-// joinClusterState takes the figures of a subcluster with no report as unknown.
-func (s *Server) joinClusterState(overview *directory.Overview, own subclusterReport, others map[control.SubclusterID]subclusterReport) *clusterState {
+// joinState takes the figures of a subcluster with no report as unknown.
+func (m *Monitor) joinState(overview *directory.Overview, own subclusterReport, others map[control.SubclusterID]subclusterReport) *State {
 	// The failure detector notices the loss of the voters seconds before etcd does, and marks every response from then on.
-	state := &clusterState{hasQuorum: !s.lacksQuorum(), shortages: slices.Clone(own.Shortages), overview: overview}
-	nodes := s.Nodes.List()
-	self, _ := s.Nodes.Get(s.Mesh.Self().Node)
+	state := &State{HasQuorum: m.config.HasQuorum() && !mesh.LacksMostVoters(m.config.Mesh.Self().Node, m.config.Nodes.List(), m.config.Mesh.Links()), shortages: slices.Clone(own.Shortages), Overview: overview}
+	nodes := m.config.Nodes.List()
+	self, _ := m.config.Nodes.Get(m.config.Mesh.Self().Node)
 	storages := []repair.Status{own.Storage}
 	for _, subcluster := range control.ListSubclusters(nodes) {
 		if subcluster == self.Subcluster {
@@ -105,10 +106,10 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 			}
 		}
 	}
-	state.storage = repair.MergeStatuses(storages...)
-	state.nodes = s.describeNodes(nodes, state.storage)
-	state.cutLinks = listCutLinks(self.ID, state.nodes, s.Mesh.Peers())
-	states := s.Mesh.ListNodeStates()
+	state.Storage = repair.MergeStatuses(storages...)
+	state.Nodes = m.describeNodes(nodes, state.Storage)
+	state.cutLinks = listCutLinks(self.ID, state.Nodes, m.config.Mesh.Peers())
+	states := m.config.Mesh.ListNodeStates()
 	for _, node := range nodes {
 		if peer, _ := mesh.FindState(states, node.ID); peer.Reachable && peer.Health.LacksQuorum {
 			state.cutOffNames = append(state.cutOffNames, node.Name)
@@ -118,23 +119,24 @@ func (s *Server) joinClusterState(overview *directory.Overview, own subclusterRe
 }
 
 // describeNodes joins the node table, the failure detector and the storage status.
-func (s *Server) describeNodes(nodes []control.NodeInfo, storage repair.Status) []client.NodeStatus {
-	states, clockOffsets := s.Mesh.ListNodeStates(), s.Mesh.ClockOffsets()
+func (m *Monitor) describeNodes(nodes []control.NodeInfo, storage repair.Status) []client.NodeStatus {
+	states, clockOffsets := m.config.Mesh.ListNodeStates(), m.config.Mesh.ClockOffsets()
 	stores := map[int]repair.NodeStatus{}
 	for _, store := range storage.Nodes {
 		stores[int(store.Node)] = store
 	}
-	return convertSlice(nodes, func(info control.NodeInfo) client.NodeStatus {
+	described := make([]client.NodeStatus, len(nodes))
+	for index, info := range nodes {
 		peer, _ := mesh.FindState(states, info.ID)
-		if info.ID == s.Mesh.Self().Node {
-			peer = mesh.PeerState{Reachable: true, Health: s.Health()}
+		if info.ID == m.config.Mesh.Self().Node {
+			peer = mesh.PeerState{Reachable: true, Health: m.config.Health()}
 		}
 		store := stores[int(info.ID)]
 		node := client.NodeStatus{
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain, Subcluster: int(info.Subcluster),
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
-			Degraded: peer.Health.Degraded, Stalling: peer.Health.Stalling, BehindCutLink: isBehindCutLink(peer, s.Mesh.Links()),
+			Degraded: peer.Health.Degraded, Stalling: peer.Health.Stalling, BehindCutLink: isBehindCutLink(peer, m.config.Mesh.Links()),
 			ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
 		if info.Draining {
@@ -150,6 +152,10 @@ func (s *Server) describeNodes(nodes []control.NodeInfo, storage repair.Status) 
 				node.FailedDiskCount++
 			}
 		}
-		return node
-	})
+		described[index] = node
+	}
+	return described
 }
+
+// IsPartial reports whether this node has been cut off from the index nodes for longer than a start takes.
+func (s *State) IsPartial() bool { return s.Overview.PartialFor >= minPartialDuration }

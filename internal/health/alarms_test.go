@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/archive/driver"
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -77,19 +78,18 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 			state.peers = append(state.peers, mesh.PeerState{Member: mesh.Member{Node: node.ID}, Reachable: true})
 		}
 		test.changeState(state)
-		server := Server{Config: Config{
+		monitor := Monitor{config: Config{
 			Fleet: fleet.New(fleet.Config{Store: controlState}),
 			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: state,
 			HasQuorum: func() bool { return state.hasQuorum }, Health: func() mesh.Health { return state.health },
 			DescribeRecovery: func() string { return "Start node3." },
 		}}
-		joined := server.joinClusterState(&directory.Overview{}, subclusterReport{Storage: state.storage}, nil)
+		joined := monitor.joinState(&directory.Overview{}, subclusterReport{Storage: state.storage}, nil)
 		if !state.hasQuorum {
-			require.Contains(t, server.computeAlarms(viewer, joined, state.rules)[0].Message, ". Start node3.")
+			require.Contains(t, monitor.computeAlarms(auth.RoleViewer, joined, state.rules)[0].Message, ". Start node3.")
 		}
-		readKind := func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }
-		require.ElementsMatch(t, test.expected, convertSlice(server.computeAlarms(administrator, joined, state.rules), readKind), name)
-		require.NotContains(t, convertSlice(server.computeAlarms(viewer, joined, state.rules), readKind), client.AlarmDiskFilling, name)
+		require.ElementsMatch(t, test.expected, listKinds(monitor.computeAlarms(auth.RoleAdministrator, joined, state.rules)), name)
+		require.NotContains(t, listKinds(monitor.computeAlarms(auth.RoleViewer, joined, state.rules)), client.AlarmDiskFilling, name)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 		require.Len(t, administratorAlarms, 1)
 		require.Equal(t, test.kind, administratorAlarms[0].Kind)
 		require.Contains(t, administratorAlarms[0].Message, test.detail)
-		require.Contains(t, alarmKinds, test.kind)
+		require.Contains(t, AlarmKinds, test.kind)
 	}
 }
 
@@ -141,4 +141,11 @@ func TestDrainingNodeSavesNoFramesWithoutAQuorum(t *testing.T) {
 		alarms.addOutages([]client.NodeStatus{{Reachable: true}, {}, {Reachable: true, Draining: true}}, hasQuorum, "")
 		require.Equal(t, !hasQuorum, slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmNotSaving }))
 	}
+}
+
+func listKinds(alarms []client.Alarm) (kinds []client.AlarmKind) {
+	for _, alarm := range alarms {
+		kinds = append(kinds, alarm.Kind)
+	}
+	return kinds
 }

@@ -1,4 +1,4 @@
-package api
+package health
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -51,20 +52,11 @@ func TestCutLinkIsNamedAndItsNodesAreNotDown(t *testing.T) {
 			}
 			knowledge.peers = append(knowledge.peers, peer)
 		}
-		server := Server{Config: Config{
+		monitor := Monitor{config: Config{
 			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: knowledge,
 			HasQuorum: func() bool { return true }, Health: func() mesh.Health { return mesh.Health{} },
 		}}
-		state := server.joinClusterState(&directory.Overview{}, subclusterReport{}, nil)
-		assert.ElementsMatch(t, test.expected, server.computeAlarms(viewer, state, nil), name)
-	}
-}
-
-func TestSlowCommitIsReportedAsNoQuorumOnlyWithoutOne(t *testing.T) {
-	for hasQuorum, expected := range map[bool]error{true: errTimedOut, false: errNoQuorum} {
-		server := Server{Config: Config{
-			Nodes: control.NewNodeTable(controltest.NewStore(), nil, nil), Mesh: &nodeKnowledge{}, HasQuorum: func() bool { return hasQuorum },
-		}}
-		assert.Equal(t, expected, server.describeError(fmt.Errorf("import: %w", control.ErrUnavailable)))
+		state := monitor.joinState(&directory.Overview{}, subclusterReport{}, nil)
+		assert.ElementsMatch(t, test.expected, monitor.computeAlarms(auth.RoleViewer, state, nil), name)
 	}
 }
