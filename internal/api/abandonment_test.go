@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/audit/outbox"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 )
@@ -35,7 +36,7 @@ func TestChangeThatMayBeLateIsDroppedIfItsClientHasGone(t *testing.T) {
 		require.Error(t, commitChange(connection{id: "second"}), "a connection from before the last change")
 		require.NoError(t, commitChange(connection{id: "third", revision: math.MaxInt64}), "a later connection")
 
-		_, err := startAbandonedChange(connection{id: "third"}).checkRelease(t.Context(), []pendingCamera{{Group: "patrol"}})
+		_, err := startAbandonedChange(connection{id: "third"}).checkRelease(t.Context(), []outbox.Camera{{Group: "patrol"}})
 		require.Error(t, err)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/incident"
 )
 
 // streamAlerts writes one client.AlertUpdate per line. Without a quorum or an index node, only a reader that has declared that it
@@ -18,7 +19,7 @@ func (s *Server) streamAlerts(c *call) error {
 		return err
 	}
 	encoder, readsMark := json.NewEncoder(streamWriter{c}), c.readAcceptParameter("quorum") == "optional"
-	for shown := (alertSet{}); ; {
+	for shown := (incident.AlertSet{}); ; {
 		view := s.Audit.GetOpenAlerts()
 		lacksQuorum := s.lacksQuorum() || view.IsLocal
 		switch {
@@ -32,7 +33,7 @@ func (s *Server) streamAlerts(c *call) error {
 		if err != nil {
 			return err
 		}
-		update := shown.replaceAlerts(alerts)
+		update := shown.ReplaceAlerts(alerts)
 		if update.NoQuorum = lacksQuorum; view.IsLocal && c.response.status == 0 {
 			c.markLocalAnswer()
 		}

@@ -158,6 +158,4 @@ func (c *call) auditFailure(apiError *apierror.Error) {
 	}
 }
 
-func formatPeriod(period media.TimeRange) string {
-	return period.Start.String() + " to " + period.End.String()
-}
+var formatPeriod = audit.FormatPeriod

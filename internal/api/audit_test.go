@@ -3,30 +3,18 @@ package api
 import (
 	"log/slog"
 	"net/http/httptest"
-	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/audit/audittest"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
-	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/index/indextest"
-	"example.com/fieldcam/internal/media"
 )
-
-func runAuditLog(t *testing.T, service *index.Service) *audit.Log {
-	log, err := audit.Open(audit.Config{Directories: []string{"/audit"}, FS: vfs.NewMem(), Index: service, Now: func() media.Timestamp { return 0 }, Logger: slog.New(slog.DiscardHandler)})
-	require.NoError(t, err)
-	var writer sync.WaitGroup
-	t.Cleanup(writer.Wait)
-	writer.Go(func() { _ = log.Run(t.Context()) })
-	return log
-}
 
 func TestDownloadWithOneCopyOfItsEventIsRefusedOnlyIfOtherVotersRun(t *testing.T) {
 	peers := meshtest.New(t, 1).Meshes[0]
@@ -35,7 +23,7 @@ func TestDownloadWithOneCopyOfItsEventIsRefusedOnlyIfOtherVotersRun(t *testing.T
 	defer nodes.Close()
 	// HasQuorum stays true for some seconds after the other voters have failed.
 	service := indextest.StartService(t, peers)
-	s := &Server{Config: Config{Audit: runAuditLog(t, service), Index: service, Mesh: peers, Store: store, Nodes: nodes, HasQuorum: func() bool { return true }}}
+	s := &Server{Config: Config{Audit: audittest.RunLog(t, service), Index: service, Mesh: peers, Store: store, Nodes: nodes, HasQuorum: func() bool { return true }}}
 	require.NoError(t, s.Audit.CommitEvents(t.Context(), audit.Event{Time: 1, Action: exportAction}))
 	c := &call{server: s, ctx: t.Context(), response: &responseWriter{ResponseWriter: httptest.NewRecorder()}}
 	require.NoError(t, c.requireAudit(), "the only voter")

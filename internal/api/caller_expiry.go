@@ -2,11 +2,11 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/audit/outbox"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/wait"
@@ -18,13 +18,13 @@ const (
 	systemActor = "the cluster"
 )
 
-// withAuditEvent makes each commit under the returned context store event, which auditPendingCommits then records.
+// withAuditEvent makes each commit under the returned context store event, which the outbox then records.
 func (s *Server) withAuditEvent(ctx context.Context, event audit.Event) context.Context {
-	pending := pendingCommit{Node: s.Mesh.Self().Node, Caller: event, Events: []pendingEvent{{
-		Action: event.Action, Detail: event.Detail, Cameras: []pendingCamera{{event.Camera, event.CameraName, event.Group}},
+	pending := outbox.Commit{Node: s.Mesh.Self().Node, Caller: event, Events: []outbox.Event{{
+		Action: event.Action, Detail: event.Detail, Cameras: []outbox.Camera{{ID: event.Camera, Name: event.CameraName, Group: event.Group}},
 	}}}
 	return control.WithOutbox(ctx, func(context.Context, []control.Op) ([]control.Op, error) {
-		return []control.Op{pendingCommitSchema.PutOp(rand.Text(), pending)}, nil
+		return []control.Op{pending.NewPutOp()}, nil
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 )
@@ -69,7 +70,7 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 			result.UpdatedCount++
 			result.Moved = append(result.Moved,
 				client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
-			action, detail = "camera.update", formatOldCamera(change.Name, change.OldGroup)
+			action, detail = "camera.update", incident.FormatOldCamera(change.Name, change.OldGroup)
 		}
 		if cameraCounts[change.Group]++; cameraCounts[change.Group] == 1 {
 			result.NewGroups = append(result.NewGroups, change.Group)
@@ -108,7 +109,7 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 	if err != nil {
 		return client.Camera{}, err
 	}
-	c.auditChange("camera.update", &updated, formatOldCamera(camera.Name, camera.Group))
+	c.auditChange("camera.update", &updated, incident.FormatOldCamera(camera.Name, camera.Group))
 	return s.Directory.DescribeCamera(&updated, new(s.Directory.Observe(c.ctx, camera.ID))), nil
 }
 
@@ -125,13 +126,9 @@ func (s *Server) moveCameras(c *call, request client.MoveCamerasRequest) (noCont
 		return noContent{}, err
 	}
 	for _, change := range changes {
-		c.auditChange("camera.update", &change.Camera, formatOldCamera(change.Name, change.OldGroup))
+		c.auditChange("camera.update", &change.Camera, incident.FormatOldCamera(change.Name, change.OldGroup))
 	}
 	return noContent{}, nil
-}
-
-func formatOldCamera(name, group string) string {
-	return fmt.Sprintf(oldCameraFormat, name, group)
 }
 
 func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.RevokeResult, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/audit/outbox"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ownership/record"
@@ -54,8 +55,7 @@ func commitAs(action string, inner endpoint) endpoint {
 			return err
 		}
 		c.ctx = control.WithOutbox(c.server.auth.WithAuthority(c.ctx, c.principal), c.change.buildOps)
-		c.server.runningChanges.Store(c.change.id, nil)
-		defer c.server.runningChanges.Delete(c.change.id)
+		defer c.server.outbox.StartChange(c.change.id)()
 		return inner.handle(c)
 	}
 	return result
@@ -64,7 +64,7 @@ func commitAs(action string, inner endpoint) endpoint {
 // buildOps is a control.OutboxFunc.
 func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op, error) {
 	var keys []string
-	var events []pendingEvent
+	var events []outbox.Event
 	for _, op := range ops {
 		if event, isObject := ch.describeOp(op); isObject {
 			// No earlier request can name the ID of a new camera.
@@ -92,18 +92,18 @@ func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op,
 		added = append(added, checks...)
 	}
 	ch.call.commitTime.CompareAndSwap(0, int64(ch.call.server.getClusterTime()))
-	pending := pendingCommit{Change: ch.id, Node: ch.call.server.Mesh.Self().Node, Caller: ch.call.newEvent("", nil, ""), Events: events}
-	return append(added, pendingCommitSchema.PutOp(rand.Text(), pending)), nil
+	pending := outbox.Commit{Change: ch.id, Node: ch.call.server.Mesh.Self().Node, Caller: ch.call.newEvent("", nil, ""), Events: events}
+	return append(added, pending.NewPutOp()), nil
 }
 
 // checkRelease returns the conditions of a hold's release, or errSuperseded: a later change of the retention of
 // cameras was confirmed without the held footage.
-func (ch *change) checkRelease(ctx context.Context, cameras []pendingCamera) ([]control.Op, error) {
+func (ch *change) checkRelease(ctx context.Context, cameras []outbox.Camera) ([]control.Op, error) {
 	// An operator who gives up on a release and still finds the hold makes no change that could supersede it.
 	if err := ch.requireWaitingClient(); err != nil {
 		return nil, err
 	}
-	keys := convertSlice(cameras, func(camera pendingCamera) string { return retentionKeys + camera.Group })
+	keys := convertSlice(cameras, func(camera outbox.Camera) string { return retentionKeys + camera.Group })
 	slices.Sort(keys)
 	claims, err := ch.claimKeys(ctx, slices.Compact(keys))
 	return convertSlice(claims, func(claim control.Op) control.Op { return control.Check(claim.Key, claim.ExpectedRevision) }), err

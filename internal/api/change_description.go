@@ -1,17 +1,16 @@
 package api
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/audit/outbox"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/gateway/registry"
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/upload"
@@ -77,37 +76,37 @@ func (ch *change) findAction(op control.Op) string {
 }
 
 // describeOp returns the audit event of op, if op changes an object of the request.
-func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) {
+func (ch *change) describeOp(op control.Op) (event outbox.Event, isObject bool) {
 	s, request := ch.call.server, ch.call.request
 	event.Action = ch.findAction(op)
 	prefix := keysByAction[event.Action]
 	name, isObject := strings.CutPrefix(op.Key, prefix)
 	if !isObject || op.Action == control.ActionCheck {
-		return pendingEvent{}, false
+		return outbox.Event{}, false
 	}
 	switch prefix {
 	case fleet.CameraKeyPrefix:
 		camera, _ := fleet.ParseCameraOp(op)
-		event.Cameras = []pendingCamera{{camera.ID, camera.Name, camera.Group}}
+		event.Cameras = []outbox.Camera{{ID: camera.ID, Name: camera.Name, Group: camera.Group}}
 		if op.Action == control.ActionDelete {
-			event.Cameras[0] = s.describePendingCamera(camera.ID)
+			event.Cameras[0] = s.outbox.DescribeCamera(camera.ID)
 		}
 	case record.KeyPrefix:
 		id, _ := record.ParseKey(op.Key)
-		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, request.URL.RawQuery
+		event.Cameras, event.Detail = []outbox.Camera{s.outbox.DescribeCamera(id)}, request.URL.RawQuery
 	case holdKeys:
 		hold := s.findChangedHold(name, op)
 		if len(hold.Cameras) > maxNamedHoldCameras {
 			event.CameraIDs = hold.Cameras
 		} else {
-			event.Cameras = convertSlice(hold.Cameras, s.describePendingCamera)
+			event.Cameras = convertSlice(hold.Cameras, s.outbox.DescribeCamera)
 		}
 		event.Detail = fmt.Sprintf("hold %s, case %s, %s", name, hold.CaseNumber, formatPeriod(hold.TimeRange))
 	case upload.CameraKeyPrefix, upload.RequestKeyPrefix:
 		id, _ := parseCameraID(name)
-		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
+		event.Cameras, event.Detail = []outbox.Camera{s.outbox.DescribeCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
 	case retentionKeys, upload.GroupKeyPrefix:
-		event.Cameras, event.Detail = []pendingCamera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
+		event.Cameras, event.Detail = []outbox.Camera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
 	case registry.KeyPrefix:
 		event.Detail = name
 	case userKeys, tokenKeys:
@@ -131,9 +130,4 @@ func (s *Server) findChangedHold(id string, op control.Op) retention.Hold {
 		}
 	}
 	return hold
-}
-
-func (s *Server) describePendingCamera(id media.CameraID) pendingCamera {
-	camera := cmp.Or(s.Fleet.GetCamera(id), &fleet.Camera{})
-	return pendingCamera{id, camera.Name, camera.Group}
 }

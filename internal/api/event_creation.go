@@ -14,6 +14,7 @@ import (
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -54,7 +55,7 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 	}
 
 	if request.IdempotencyKey == "" {
-		return describeMarker(audit.Marker{Added: event}), c.commitEvents(event)
+		return incident.DescribeMarker(audit.Marker{Added: event}), c.commitEvents(event)
 	}
 	return s.addEventOnce(c, request, event)
 }
@@ -104,11 +105,11 @@ func (s *Server) addEventOnce(c *call, request client.NewEvent, event audit.Even
 			request.IdempotencyKey)
 	case len(stored) == 0:
 		event.Marker = first
-		return describeMarker(audit.Marker{Added: event}), c.commitEvents(event)
+		return incident.DescribeMarker(audit.Marker{Added: event}), c.commitEvents(event)
 	}
 	for _, marker := range stored {
 		if marker.Added.Detail == request.Text && (request.Time == 0 || request.Time == marker.Added.Marker.Time) {
-			return describeMarker(marker), c.commitEvents()
+			return incident.DescribeMarker(marker), c.commitEvents()
 		}
 	}
 	return client.Event{}, apierror.Errorf(apierror.Conflict, "idempotency_key %.80q was used for the %s with text %q and time %s",

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/audit/audittest"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
@@ -50,7 +51,7 @@ func TestNodesAgreeOnAnIdempotencyKeyWhileItsCommitFails(t *testing.T) {
 		store.SetQuorum(false)
 		var servers []*Server
 		for _, node := range slices.Delete(slices.Clone(meshes), int(paused), int(paused)+1) {
-			log := runAuditLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, paused + 1}))
+			log := audittest.RunLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, paused + 1}))
 			servers = append(servers, &Server{Config: Config{Audit: log, Store: store, HasQuorum: func() bool { return true }}})
 		}
 		for index, s := range servers {

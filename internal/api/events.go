@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -48,7 +49,7 @@ func (s *Server) listEvents(c *call) (client.EventList, error) {
 		c.markLocalAnswer()
 	}
 	return client.EventList{
-		Events:           convertSlice(selectPage(markers[0], 0, maxListedEvents), describeMarker),
+		Events:           convertSlice(selectPage(markers[0], 0, maxListedEvents), incident.DescribeMarker),
 		Truncated:        len(markers[0]) > maxListedEvents,
 		UnreachableNodes: s.listNodeNames(coverage.Unreachable),
 	}, nil
@@ -108,30 +109,6 @@ func (s *Server) findAlert(ctx context.Context, camera *fleet.Camera, id string)
 		return audit.Marker{}, apierror.Errorf(apierror.NotFound, "camera %q has no alert %q", camera.Name, id)
 	}
 	return markers[0], nil
-}
-
-func describeMarker(marker audit.Marker) client.Event {
-	added := marker.Added
-	event := client.Event{
-		ID:         strconv.FormatUint(added.Marker.Number, 16),
-		Camera:     added.Camera,
-		CameraName: added.CameraName,
-		Kind:       media.MarkerBookmark,
-		Text:       added.Detail,
-		Time:       added.Marker.Time,
-		CreatedAt:  added.Time,
-		CreatedBy:  added.Actor,
-	}
-	if added.Action == audit.ActionAlert {
-		event.Kind = media.MarkerAlert
-	}
-	if added.Marker.Press != 0 {
-		event.PressID = added.Marker.Press.String()
-	}
-	if marker.Acknowledged != nil {
-		event.AcknowledgedBy, event.AcknowledgedAt = marker.Acknowledged.Actor, marker.Acknowledged.Time
-	}
-	return event
 }
 
 // mayLackEvents reports whether an answer with coverage may lack an event that was confirmed without a mark. Such an

@@ -3,20 +3,23 @@ package api
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
 	"example.com/fieldcam/internal/wait"
 )
 
 const (
-	exportPath        = "/api/v1/export"
-	downloadLinksPath = "/api/v1/download-links"
-	maxExportEvents   = 100_000
+	exportPath                    = "/api/v1/export"
+	downloadLinksPath             = "/api/v1/download-links"
+	interruptedExportPollInterval = 500 * time.Millisecond
+	maxExportEvents               = 100_000
 
 	exportAction        = "footage.export"
 	exportFailureAction = "footage.export_fail"
@@ -93,7 +96,7 @@ func (s *Server) auditInterruptedExports(ctx context.Context) {
 			Camera: event.Camera, CameraName: event.CameraName, Group: event.Group, Detail: event.Detail + ": the node's process ended",
 		})
 	}
-	for wait.Sleep(ctx, pendingCommitPollInterval) == nil {
+	for wait.Sleep(ctx, interruptedExportPollInterval) == nil {
 		if s.Audit.EndAbandonedViewings(ctx, s.Settings.Name, exportAction, recordFailure) == nil {
 			return
 		}
@@ -126,18 +129,18 @@ func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {
 		return err
 	}
 	plan.UnreachableNodes, plan.MayLackEvents = s.listNodeNames(coverage.Unreachable), s.mayLackEvents(coverage)
-	renamings, err := s.readRenamings(c.ctx, plan.Range.Start)
+	renamings, err := incident.ReadRenamings(c.ctx, s.Audit, plan.Range.Start)
 	if err != nil {
 		return err
 	}
 	remainingCount := maxExportEvents
 	for i, camera := range plan.Cameras {
-		plan.Cameras[i].FormerNames = renamings.listFormerNames(camera.ID, camera.Name, plan.Range.Start)
+		plan.Cameras[i].FormerNames = renamings.ListFormerNames(camera.ID, camera.Name, plan.Range.Start)
 		markers := markersByCamera[i]
 		if remainingCount -= len(markers); remainingCount < 0 {
 			return apierror.Errorf(apierror.Invalid, "the export has more than %d alerts and bookmarks; export a shorter period", maxExportEvents)
 		}
-		plan.Cameras[i].Events = convertSlice(convertSlice(markers, describeMarker), func(event client.Event) export.Event {
+		plan.Cameras[i].Events = convertSlice(convertSlice(markers, incident.DescribeMarker), func(event client.Event) export.Event {
 			return export.Event{
 				Time: event.Time, Kind: string(event.Kind), Text: event.Text, CreatedAt: event.CreatedAt, CreatedBy: event.CreatedBy,
 				AcknowledgedAt: event.AcknowledgedAt, AcknowledgedBy: event.AcknowledgedBy,

@@ -65,7 +65,7 @@ func (s *Server) replayFootage(c *call) error {
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame, hasFetched := false, false
 	var markers [media.SeriesCount]continuity.Marker
-	for item, err := range withholdVideo(s.Recording.Replay(c.ctx, camera.ID, period, series...), codecs, period) {
+	for item, err := range recording.WithholdVideo(s.Recording.Replay(c.ctx, camera.ID, period, series...), codecs, period) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}
@@ -119,4 +119,10 @@ func (w replayWriter) finishStream(recordType replaystream.Type, value any) erro
 		return err
 	}
 	return w.Flush()
+}
+
+// readVideoCodecs reads the parameter codecs of the Accept header. A browser separates the names with "+", because
+// a comma needs quotes, with which the header is not safelisted for requests to another node.
+func (c *call) readVideoCodecs() media.VideoCodecSet {
+	return media.ParseVideoCodecSet(strings.FieldsFunc(c.readAcceptParameter("codecs"), func(r rune) bool { return strings.ContainsRune("+, ", r) }))
 }

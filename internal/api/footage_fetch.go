@@ -1,12 +1,8 @@
 package api
 
 import (
-	"context"
 	"slices"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/footage"
@@ -19,22 +15,8 @@ const (
 	// playerFetchLength is what a player requests from its position on. It reads only seconds ahead, which would not keep the link busy.
 	playerFetchLength = time.Minute
 	// alertLeadTime is also what an agent uploads before an alert of its own.
-	alertLeadTime    = 2 * time.Minute
-	maxQueuedFetches = 1024
-	fetchWorkerCount = 8
+	alertLeadTime = 2 * time.Minute
 )
-
-// footageFetch is the request that a replay or an export makes for footage that it lacks.
-type footageFetch struct {
-	camera media.CameraID
-	upload.Request
-}
-
-func newDroppedFetchCounter(registerer prometheus.Registerer) prometheus.Counter {
-	return promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-		Name: "fieldcam_api_dropped_footage_fetches_total", Help: "Footage requests of replays and exports that could not be stored.",
-	})
-}
 
 // mayBeOnCamera reports whether a request could make the camera fill gap sooner.
 func (s *Server) mayBeOnCamera(camera media.CameraID, gap footage.Interval) bool {
@@ -88,24 +70,5 @@ func (c *call) fetchAlertFootage(camera media.CameraID, alertTime media.Timestam
 
 // queueFetch never waits, because footage must replay without a quorum. A player repeats a fetch that was dropped.
 func (c *call) queueFetch(camera media.CameraID, times media.TimeRange, origin upload.Origin) {
-	select {
-	case c.server.fetches <- footageFetch{camera, upload.Request{TimeRange: times, Origin: origin, RequestedBy: c.principal.Name}}:
-	default:
-		c.server.droppedFetches.Inc()
-	}
-}
-
-// commitFetches stores the queued requests until ctx ends. The audit log has the replay or export that made each.
-func (s *Server) commitFetches(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case fetch := <-s.fetches:
-			if _, _, err := s.Upload.AddRequest(ctx, fetch.camera, fetch.Request); err != nil && ctx.Err() == nil {
-				s.droppedFetches.Inc()
-				s.Logger.Debug("cannot request footage that is still on the camera", "camera", fetch.camera, "error", err)
-			}
-		}
-	}
+	c.server.fetches.AddRequest(camera, upload.Request{TimeRange: times, Origin: origin, RequestedBy: c.principal.Name})
 }

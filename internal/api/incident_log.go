@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -86,7 +87,7 @@ func (s *Server) searchIncidentLog(c *call) (client.IncidentPage, error) {
 		if !c.principal.Role.Includes(supervisor) {
 			retention.CaseNumbers = nil
 		}
-		event := client.IncidentEvent{Event: describeMarker(marker), FootageExpired: retention.IsExpired, HoldCases: retention.CaseNumbers}
+		event := client.IncidentEvent{Event: incident.DescribeMarker(marker), FootageExpired: retention.IsExpired, HoldCases: retention.CaseNumbers}
 		if name := c.getVisibleName(event.Camera); name != event.CameraName {
 			event.CurrentCameraName = name
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/audit/audittest"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/index/indextest"
@@ -19,7 +20,7 @@ func TestKnownIssueNodesAgreeOnAnIdempotencyKeyIfEveryClaimTimesOut(t *testing.T
 	store.SetQuorum(false)
 	var servers []*Server
 	for index, node := range meshes {
-		log := runAuditLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, meshes[1-index].Self().Node}))
+		log := audittest.RunLog(t, indextest.StartService(t, pausedPeerMesh{node, meshes, meshes[1-index].Self().Node}))
 		servers = append(servers, &Server{Config: Config{Audit: log, Store: store, HasQuorum: func() bool { return true }}})
 	}
 	for index, s := range servers {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/audit/outbox"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/config"
@@ -65,11 +65,11 @@ func (s *Server) withAccountAudit(ctx context.Context, source string) context.Co
 			if err != nil {
 				return nil, err
 			}
-			caller, event := s.newEvent("", nil, ""), pendingEvent{Action: "user.update", Detail: "single sign-on: " + formatAccount(user.Account)}
+			caller, event := s.newEvent("", nil, ""), outbox.Event{Action: "user.update", Detail: "single sign-on: " + formatAccount(user.Account)}
 			if caller.Actor, caller.Source = user.Name, source; op.ExpectedRevision == 0 {
 				event.Action = "user.add"
 			}
-			added = append(added, pendingCommitSchema.PutOp(rand.Text(), pendingCommit{Node: s.Mesh.Self().Node, Caller: caller, Events: []pendingEvent{event}}))
+			added = append(added, outbox.Commit{Node: s.Mesh.Self().Node, Caller: caller, Events: []outbox.Event{event}}.NewPutOp())
 		}
 		return added, nil
 	})

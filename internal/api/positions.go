@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/audit/positionaudit"
 	"example.com/fieldcam/internal/directory"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
@@ -103,7 +104,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	if c.query.err != nil {
 		return client.FeatureCollection{}, c.query.err
 	}
-	search := c.newEvent("positions.search", nil, formatSearch(period, area))
+	search := c.newEvent("positions.search", nil, positionaudit.FormatSearch(period, area))
 	s.Audit.Record(search)
 	checked := slices.DeleteFunc(slices.Clone(s.Fleet.ListCameras()), func(camera *fleet.Camera) bool { return camera.IsCallOutside(period) })
 	if incompleteMode == "none" {
@@ -125,7 +126,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 			features, cameras = append(features, feature), append(cameras, camera)
 		}
 	}
-	s.searchSeries.recordSearch(search, area, period, cameras, s.Audit.RecordStep)
+	s.searchSeries.RecordSearch(search, area, period, cameras, s.Audit.RecordStep)
 	collection := newFeatureCollection(features, incomplete)
 	if collection.Partial = s.Directory.IsPartial(); incompleteMode == "nearest" {
 		collection.Incomplete, collection.IncompleteCounts = selectNearestIncomplete(incomplete, s.listReportedFixes(), area)

@@ -12,6 +12,7 @@ import (
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/textmatch"
@@ -148,14 +149,14 @@ func (c *call) addFormerNames(holds []client.Hold) []client.Hold {
 	for _, hold := range holds {
 		start = min(start, hold.Start)
 	}
-	renamings, err := c.server.readRenamings(c.ctx, start)
+	renamings, err := incident.ReadRenamings(c.ctx, c.server.Audit, start)
 	if err != nil {
 		c.server.Logger.Warn("cannot read the former names of held cameras", "error", err)
 	}
 	for holdIndex, hold := range holds {
 		names := make([][]string, len(hold.Cameras))
 		for index, camera := range hold.Cameras {
-			names[index] = append([]string{}, renamings.listFormerNames(camera, hold.CameraNames[index], hold.Start)...)
+			names[index] = append([]string{}, renamings.ListFormerNames(camera, hold.CameraNames[index], hold.Start)...)
 			if len(names[index]) > 0 {
 				holds[holdIndex].FormerCameraNames = names
 			}

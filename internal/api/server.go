@@ -12,16 +12,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/fieldcam/internal/audit/outbox"
+	"example.com/fieldcam/internal/audit/positionaudit"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/basemap"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/preauth"
 	"example.com/fieldcam/internal/tlsfiles"
+	"example.com/fieldcam/internal/upload"
 )
 
 const (
@@ -49,16 +51,14 @@ type Server struct {
 	oidc           *auth.OIDC
 	httpServer     *http.Server
 	streams        streamSet
-	searchSeries   searchSeriesSet
+	searchSeries   positionaudit.SeriesSet
 	viewCount      atomic.Int64
 	metrics        requestMetrics
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service
 	revisions      revisionHistory
-	fetches        chan footageFetch
-	droppedFetches prometheus.Counter
-	// runningChanges has the ID of each change whose handler has not returned.
-	runningChanges sync.Map
+	fetches        *upload.FetchQueue
+	outbox         *outbox.Outbox
 }
 
 // New returns a Server. Connections wait in the listener's queue until Run.
@@ -67,8 +67,12 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry), fetches: make(chan footageFetch, maxQueuedFetches)}
-	s.droppedFetches = newDroppedFetchCounter(config.Registry)
+	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry)}
+	s.fetches = upload.NewFetchQueue(config.Upload, config.Logger, config.Registry)
+	s.outbox = outbox.New(outbox.Config{
+		Store: config.Store, Nodes: config.Nodes, Index: config.Index, Log: config.Audit, Fleet: config.Fleet, LacksQuorum: s.lacksQuorum,
+		IsChangeAction: func(action string) bool { return keysByAction[action] != "" }, Logger: config.Logger,
+	})
 	s.trustedProxies = config.Settings.API.ListTrustedProxies()
 	s.largeBodySlots = semaphore.NewWeighted(int64(max(1, config.Settings.MemoryMiB/memoryMiBPerLargeBody)))
 	s.auth, err = auth.New(auth.Config{
@@ -142,13 +146,11 @@ func (s *Server) Run(ctx context.Context) error {
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
-	supervisor.Go(func() { s.auditPendingCommits(serving) })
+	supervisor.Go(func() { s.outbox.Run(serving) })
 	supervisor.Go(func() { s.auditInterruptedExports(serving) })
 	supervisor.Go(func() { s.superviseViewings(serving) })
 	supervisor.Go(func() { s.superviseCallerLinks(serving) })
-	for range fetchWorkerCount {
-		supervisor.Go(func() { s.commitFetches(serving) })
-	}
+	supervisor.Go(func() { s.fetches.Run(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		s.shutDownHTTP()

@@ -94,3 +94,8 @@ func escapeFormula(field string) string {
 	}
 	return field
 }
+
+// FormatPeriod returns period as the Detail of an event states it.
+func FormatPeriod(period media.TimeRange) string {
+	return period.Start.String() + " to " + period.End.String()
+}

@@ -214,3 +214,6 @@ func (l *Log) readQueriedMarkers(_ context.Context, query MarkerQuery) (byCamera
 	}
 	return byCamera, nil
 }
+
+// ReachesIndexNode reports whether a read of the whole log can succeed.
+func (l *Log) ReachesIndexNode() bool { return l.config.Index.ReachesIndexNode() }

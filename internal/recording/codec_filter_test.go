@@ -1,4 +1,4 @@
-package api
+package recording
 
 import (
 	"fmt"
@@ -8,20 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/recording/footage"
 )
 
 func TestReplayHasGapsInPlaceOfVideoThatTheClientCannotDecode(t *testing.T) {
 	getTime := func(seconds int) media.Timestamp { return media.Timestamp(0).Add(time.Duration(seconds) * time.Second) }
-	items := func(yield func(recording.Item, error) bool) {
+	items := func(yield func(Item, error) bool) {
 		for seconds := 1; seconds < 200; seconds++ {
-			item := recording.Item{Frame: media.Frame{CaptureTime: getTime(seconds), Flags: media.FlagH265}}
+			item := Item{Frame: media.Frame{CaptureTime: getTime(seconds), Flags: media.FlagH265}}
 			switch seconds {
 			case 100, 101:
 				item.Frame.Flags = 0
 			case 150:
-				item = recording.Item{Gap: &footage.Interval{TimeRange: media.TimeRange{Start: getTime(150), End: getTime(151)}, State: footage.StateLost}}
+				item = Item{Gap: &footage.Interval{TimeRange: media.TimeRange{Start: getTime(150), End: getTime(151)}, State: footage.StateLost}}
 			}
 			if !yield(item, nil) {
 				return
@@ -29,7 +28,7 @@ func TestReplayHasGapsInPlaceOfVideoThatTheClientCannotDecode(t *testing.T) {
 		}
 	}
 	describeReplay := func(codecs media.VideoCodecSet) (descriptions []string) {
-		for item, err := range withholdVideo(items, codecs, media.TimeRange{Start: getTime(5), End: getTime(200)}) {
+		for item, err := range WithholdVideo(items, codecs, media.TimeRange{Start: getTime(5), End: getTime(200)}) {
 			require.NoError(t, err)
 			if item.Gap == nil {
 				descriptions = append(descriptions, item.Frame.VideoCodec().String())

@@ -1,4 +1,4 @@
-package api
+package incident
 
 import (
 	"cmp"
@@ -23,15 +23,15 @@ func newAlertKey(event *audit.Event) alertKey {
 	return alertKey{camera: event.Camera, number: event.Marker.Number}
 }
 
-// alertSet holds the open alerts that one stream has sent. The zero value is empty.
-type alertSet struct {
+// AlertSet holds the open alerts that one stream has sent. The zero value is empty.
+type AlertSet struct {
 	events []*audit.Event
 	// eventsByAlert has one event for each camera of an alert. The first is the one under which the alert was sent.
 	eventsByAlert map[alertKey][]*audit.Event
 }
 
-// replaceAlerts makes the set hold the alerts of events, which are ordered by camera, and returns the difference.
-func (s *alertSet) replaceAlerts(events []*audit.Event) (update client.AlertUpdate) {
+// ReplaceAlerts makes the set hold the alerts of events, which are ordered by camera, and returns the difference.
+func (s *AlertSet) ReplaceAlerts(events []*audit.Event) (update client.AlertUpdate) {
 	if slices.Equal(events, s.events) {
 		return update
 	}
@@ -71,7 +71,7 @@ func (s *alertSet) replaceAlerts(events []*audit.Event) (update client.AlertUpda
 func hasSameCamera(a, b *audit.Event) bool { return a.Camera == b.Camera }
 
 func describeAlert(events []*audit.Event) client.Event {
-	alert := describeMarker(audit.Marker{Added: *events[0]})
+	alert := DescribeMarker(audit.Marker{Added: *events[0]})
 	for _, event := range events[1:] {
 		alert.OtherCameras = append(alert.OtherCameras, event.Camera)
 	}

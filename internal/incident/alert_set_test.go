@@ -1,4 +1,4 @@
-package api
+package incident
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ func TestPressIsOpenedOnceWhileItsCamerasChange(t *testing.T) {
 		}
 		return text
 	}
-	var set alertSet
+	var set AlertSet
 	for _, step := range []struct {
 		cameras                 []media.CameraID
 		opened, updated, closed string
@@ -29,10 +29,18 @@ func TestPressIsOpenedOnceWhileItsCamerasChange(t *testing.T) {
 		{cameras: []media.CameraID{1, 3}, opened: "1 [3]", closed: "2 [1 3]"},
 		{closed: "1 [3]"},
 	} {
-		update := set.replaceAlerts(convertSlice(step.cameras, func(camera media.CameraID) *audit.Event {
+		update := set.ReplaceAlerts(convertSlice(step.cameras, func(camera media.CameraID) *audit.Event {
 			return &audit.Event{Camera: camera, Marker: audit.MarkerReference{Press: 7}}
 		}))
 		require.Equal(t, []string{step.opened, step.updated, step.closed},
 			[]string{formatAlerts(update.Opened), formatAlerts(update.Updated), formatAlerts(update.Closed)}, step.cameras)
 	}
+}
+
+func convertSlice[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
 }

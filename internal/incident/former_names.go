@@ -1,4 +1,4 @@
-package api
+package incident
 
 import (
 	"context"
@@ -17,14 +17,14 @@ type renaming struct {
 	oldName string
 }
 
-// renamingsByCamera has each camera's renamings, newest first.
-type renamingsByCamera map[media.CameraID][]renaming
+// Renamings has each camera's renamings, newest first.
+type Renamings map[media.CameraID][]renaming
 
-// readRenamings reads the renamings from start on out of the audit log.
-func (s *Server) readRenamings(ctx context.Context, start media.Timestamp) (renamingsByCamera, error) {
-	renamings, search := renamingsByCamera{}, s.Audit.FetchEvents
-	if !s.Index.ReachesIndexNode() {
-		search = s.Audit.Search
+// ReadRenamings reads the renamings from start on out of the audit log.
+func ReadRenamings(ctx context.Context, log *audit.Log, start media.Timestamp) (Renamings, error) {
+	renamings, search := Renamings{}, log.FetchEvents
+	if !log.ReachesIndexNode() {
+		search = log.Search
 	}
 	for event, err := range search(ctx, audit.Query{Action: "camera.update", Period: media.TimeRange{Start: start}, SkipsEarlierViewings: true}) {
 		if err != nil {
@@ -38,12 +38,17 @@ func (s *Server) readRenamings(ctx context.Context, start media.Timestamp) (rena
 	return renamings, nil
 }
 
-// listFormerNames returns the names other than currentName that camera has had since start, oldest first.
-func (r renamingsByCamera) listFormerNames(camera media.CameraID, currentName string, start media.Timestamp) (names []string) {
+// ListFormerNames returns the names other than currentName that camera has had since start, oldest first.
+func (r Renamings) ListFormerNames(camera media.CameraID, currentName string, start media.Timestamp) (names []string) {
 	for _, change := range slices.Backward(r[camera]) {
 		if change.time >= start && change.oldName != currentName && !slices.Contains(names, change.oldName) {
 			names = append(names, change.oldName)
 		}
 	}
 	return names
+}
+
+// FormatOldCamera returns the detail of a camera.update event, from which ReadRenamings takes the former name.
+func FormatOldCamera(name, group string) string {
+	return fmt.Sprintf(oldCameraFormat, name, group)
 }

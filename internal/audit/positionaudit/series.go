@@ -1,4 +1,7 @@
-package api
+// Package positionaudit records which cameras a position search has returned, without repeating them for each step of a replay.
+//
+// It imports audit, fleet, media and store. A SeriesSet is safe for concurrent use.
+package positionaudit
 
 import (
 	"maps"
@@ -9,7 +12,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/store"
 )
 
 const (
@@ -17,14 +20,14 @@ const (
 	maxIndividualEvents = 50
 	// searchSeriesLifetime is how long a camera that a series of searches returns is not audited again.
 	searchSeriesLifetime = 10 * time.Minute
-	// maxSearchSeriesSize bounds searchSeriesSet.size, and so the memory of the set to a few megabytes.
+	// maxSearchSeriesSize bounds SeriesSet.size, and so the memory of the set to a few megabytes.
 	maxSearchSeriesSize = 500_000
 	searchSeriesSize    = 50
 )
 
-// searchSeriesSet recognizes a search that only advances the caller's previous one, as the map does every 5 s
+// SeriesSet recognizes a search that only advances the caller's previous one, as the map does every 5 s
 // of a replay. Each of those returns the whole fleet, and audit events are never deleted. The zero value is empty.
-type searchSeriesSet struct {
+type SeriesSet struct {
 	mutex  sync.Mutex
 	series map[searchSeriesKey]*searchSeries
 	// size counts one for each camera and searchSeriesSize for each series.
@@ -34,7 +37,7 @@ type searchSeriesSet struct {
 
 type searchSeriesKey struct {
 	actor, source string
-	area          recording.Area
+	area          store.Area
 	duration      time.Duration
 }
 
@@ -49,10 +52,10 @@ type searchSeries struct {
 // recordStepFunc is audit.Log.RecordStep.
 type recordStepFunc func(series *audit.Series, step audit.Event, events []audit.Event)
 
-// recordSearch records search under each of cameras, except those that its series has recorded. Their events get the
+// RecordSearch records search under each of cameras, except those that its series has recorded. Their events get the
 // union of the series' periods.
-func (s *searchSeriesSet) recordSearch(
-	search audit.Event, area recording.Area, period media.TimeRange, cameras []*fleet.Camera, recordStep recordStepFunc,
+func (s *SeriesSet) RecordSearch(
+	search audit.Event, area store.Area, period media.TimeRange, cameras []*fleet.Camera, recordStep recordStepFunc,
 ) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -65,15 +68,16 @@ func (s *searchSeriesSet) recordSearch(
 		}
 	}
 	s.size += len(added)
-	search.Detail = formatSearch(series.union, area)
+	search.Detail = FormatSearch(series.union, area)
 	recordStep(&series.Series, search, buildCameraEvents(search, added))
 }
 
-func formatSearch(period media.TimeRange, area recording.Area) string {
-	return formatPeriod(period) + ", " + area.String()
+// FormatSearch returns the detail of the event of a search.
+func FormatSearch(period media.TimeRange, area store.Area) string {
+	return audit.FormatPeriod(period) + ", " + area.String()
 }
 
-func (s *searchSeriesSet) extendSeries(key searchSeriesKey, period media.TimeRange) *searchSeries {
+func (s *SeriesSet) extendSeries(key searchSeriesKey, period media.TimeRange) *searchSeries {
 	if now := time.Now(); now.After(s.expiresAt) || s.size > maxSearchSeriesSize {
 		s.series, s.size, s.expiresAt = map[searchSeriesKey]*searchSeries{}, 0, now.Add(searchSeriesLifetime)
 	}
@@ -89,17 +93,18 @@ func (s *searchSeriesSet) extendSeries(key searchSeriesKey, period media.TimeRan
 }
 
 func buildCameraEvents(search audit.Event, cameras []*fleet.Camera) []audit.Event {
+	var events []audit.Event
 	if len(cameras) <= maxIndividualEvents {
-		return convertSlice(cameras, func(camera *fleet.Camera) audit.Event {
+		for _, camera := range cameras {
 			search.Camera, search.CameraName, search.Group = camera.ID, camera.Name, camera.Group
-			return search
-		})
+			events = append(events, search)
+		}
+		return events
 	}
 	idsByGroup := map[string][]media.CameraID{}
 	for _, camera := range cameras {
 		idsByGroup[camera.Group] = append(idsByGroup[camera.Group], camera.ID)
 	}
-	var events []audit.Event
 	for _, search.Group = range slices.Sorted(maps.Keys(idsByGroup)) {
 		for search.Cameras = range slices.Chunk(idsByGroup[search.Group], audit.MaxCamerasPerEvent) {
 			events = append(events, search)

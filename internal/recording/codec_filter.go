@@ -1,13 +1,11 @@
-package api
+package recording
 
 import (
 	"iter"
-	"strings"
 	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/recording/footage"
 )
 
@@ -18,15 +16,9 @@ const (
 	lastPictureDuration = time.Second
 )
 
-// readVideoCodecs reads the parameter codecs of the Accept header. A browser separates the names with "+", because
-// a comma needs quotes, with which the header is not safelisted for requests to another node.
-func (c *call) readVideoCodecs() media.VideoCodecSet {
-	return media.ParseVideoCodecSet(strings.FieldsFunc(c.readAcceptParameter("codecs"), func(r rune) bool { return strings.ContainsRune("+, ", r) }))
-}
-
-// withholdVideo replaces the pictures of items whose codec is not in codecs with gaps within period.
-func withholdVideo(items iter.Seq2[recording.Item, error], codecs media.VideoCodecSet, period media.TimeRange) iter.Seq2[recording.Item, error] {
-	return func(yield func(recording.Item, error) bool) {
+// WithholdVideo replaces the pictures of items whose codec is not in codecs with gaps within period.
+func WithholdVideo(items iter.Seq2[Item, error], codecs media.VideoCodecSet, period media.TimeRange) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
 		w := videoWithholder{codecs: codecs, period: period, yield: yield}
 		for item, err := range items {
 			if err != nil {
@@ -41,16 +33,16 @@ func withholdVideo(items iter.Seq2[recording.Item, error], codecs media.VideoCod
 	}
 }
 
-// videoWithholder is the state of withholdVideo. Its methods return false once yield has.
+// videoWithholder is the state of WithholdVideo. Its methods return false once yield has.
 type videoWithholder struct {
 	codecs media.VideoCodecSet
 	period media.TimeRange
-	yield  func(recording.Item, error) bool
+	yield  func(Item, error) bool
 	// withheld has, by track, the times of the withheld pictures for which no gap has been yielded.
 	withheld [media.TrackCount]media.TimeRange
 }
 
-func (w *videoWithholder) addItem(item recording.Item) bool {
+func (w *videoWithholder) addItem(item Item) bool {
 	if item.Gap != nil {
 		return w.flushGap(item.GapTrack, item.Gap.Start) && w.yield(item, nil)
 	}
@@ -74,5 +66,5 @@ func (w *videoWithholder) flushGap(track media.Track, end media.Timestamp) bool 
 	times := media.TimeRange{Start: max(w.withheld[track].Start, w.period.Start), End: min(w.withheld[track].End, end, w.period.End)}
 	w.withheld[track] = media.TimeRange{}
 	return times.Start >= times.End ||
-		w.yield(recording.Item{Gap: &footage.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)
+		w.yield(Item{Gap: &footage.Interval{TimeRange: times, State: client.ReasonUnsupportedCodec}, GapTrack: track}, nil)
 }

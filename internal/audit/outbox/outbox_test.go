@@ -1,4 +1,4 @@
-package api
+package outbox
 
 import (
 	"slices"
@@ -7,25 +7,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/audit/audittest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/index/indextest"
 )
 
 func TestEachCommitOfAnInterruptedDeletionIsAuditedOnce(t *testing.T) {
-	log, ctx := runAuditLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
-	s := &Server{Config: Config{Audit: log}}
+	log, ctx := audittest.RunLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
+	s := New(Config{Log: log, IsChangeAction: func(string) bool { return true }})
 	for _, action := range []string{"camera.revoke", "camera.delete", "camera.delete"} {
-		events := []pendingEvent{{Action: action, Cameras: []pendingCamera{{ID: 1}}}}
-		require.NoError(t, s.recordMissingEvents(ctx, pendingCommit{Change: "1", Caller: audit.Event{Time: 1, Actor: "admin"}, Events: events}))
+		events := []Event{{Action: action, Cameras: []Camera{{ID: 1}}}}
+		require.NoError(t, s.recordMissingEvents(ctx, Commit{Change: "1", Caller: audit.Event{Time: 1, Actor: "admin"}, Events: events}))
 		require.NoError(t, log.CommitEvents(ctx))
 	}
-	page, err := log.SearchPage(ctx, audit.Query{}, 3, requestTimeout)
+	page, err := log.SearchPage(ctx, audit.Query{}, 3, auditTimeout)
 	require.NoError(t, err)
-	require.Equal(t, []string{"camera.delete", "camera.revoke"}, convertSlice(page.Events, func(event audit.Event) string { return event.Action }))
+	require.Len(t, page.Events, 2)
+	require.Equal(t, []string{"camera.delete", "camera.revoke"}, []string{page.Events[0].Action, page.Events[1].Action})
 }
 
 func TestSearchOmitsRecoveredEventsThatRepeatAnotherEvent(t *testing.T) {
-	log, ctx := runAuditLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
+	log, ctx := audittest.RunLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
 	original := audit.Event{Time: 1, Node: "node3", Actor: "admin", Action: "hold.add", Camera: 1}
 	recovered := original
 	recovered.Detail = audit.RecoveredEventNote
@@ -36,7 +38,7 @@ func TestSearchOmitsRecoveredEventsThatRepeatAnotherEvent(t *testing.T) {
 			log.RecordWithBackpressure(event)
 		}
 		require.NoError(t, log.CommitEvents(ctx))
-		page, err := log.SearchPage(ctx, audit.Query{}, 100, requestTimeout)
+		page, err := log.SearchPage(ctx, audit.Query{}, 100, auditTimeout)
 		require.NoError(t, err)
 		return page.Events
 	}

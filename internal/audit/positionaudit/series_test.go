@@ -1,4 +1,4 @@
-package api
+package positionaudit
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/store"
 )
 
 func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
@@ -18,10 +18,10 @@ func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
 	for id := range media.CameraID(4001) {
 		cameras = append(cameras, &fleet.Camera{ID: id + 1, Group: fmt.Sprint((id + 1) % 2)})
 	}
-	var set searchSeriesSet
+	var set SeriesSet
 	auditSearch := func(actor string, startSecond, endSecond time.Duration, cameraCount int) (events []audit.Event) {
 		period := media.TimeRange{Start: media.Timestamp(0).Add(startSecond * time.Second), End: media.Timestamp(0).Add(endSecond * time.Second)}
-		set.recordSearch(audit.Event{Actor: actor}, recording.Area{}, period, cameras[:cameraCount],
+		set.RecordSearch(audit.Event{Actor: actor}, store.Area{}, period, cameras[:cameraCount],
 			func(_ *audit.Series, _ audit.Event, added []audit.Event) { events = added })
 		return events
 	}
@@ -34,7 +34,7 @@ func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
 		}
 	}
 	require.Len(t, audited, 4000)
-	union := formatSearch(media.TimeRange{End: media.Timestamp(0).Add(20 * time.Second)}, recording.Area{})
+	union := FormatSearch(media.TimeRange{End: media.Timestamp(0).Add(20 * time.Second)}, store.Area{})
 	require.Equal(t, []audit.Event{{Actor: "desk1", Camera: 4001, Group: "1", Detail: union}}, auditSearch("desk1", 5, 20, 4001), "next step")
 	require.Len(t, auditSearch("desk2", 5, 20, 2), 2, "another actor")
 	require.Len(t, auditSearch("desk1", 5, 3600, 2), 2, "longer period")
