@@ -135,6 +135,8 @@ type CameraViewUpdate struct {
 	Cameras []Camera `json:"cameras,omitempty"`
 	// RemovedCameras have left the view or the caller's groups, or were deleted.
 	RemovedCameras []CameraID `json:"removed_cameras,omitempty"`
+	// SharedCameras, unless nil, replaces the list of those of CameraView.Cameras that a share link shows. That starts empty.
+	SharedCameras []CameraID `json:"shared_cameras,omitzero"`
 	// Page replaces the previous page.
 	Page *CameraPage `json:"page,omitempty"`
 	// Groups, unless nil, replaces the names of the caller's groups. It is sent for a view with a List.

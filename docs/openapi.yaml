@@ -475,7 +475,7 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Stream frames and gaps from the keyframe at or before the start, as api.md describes.
-      x-role: viewer
+      x-role: guest
   /api/v1/cameras/{id}/replay-view:
     delete:
       parameters:
@@ -862,6 +862,37 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Replace a group's upload settings.
       x-role: administrator
+  /api/v1/guest-session:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GuestSession"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Describe what the caller's share link shows.
+      x-role: guest
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/GuestSignIn"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GuestSession"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Exchange the secret and passcode of a share link for a guest's token.
   /api/v1/holds:
     get:
       parameters:
@@ -916,7 +947,7 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Upgrade to the live WebSocket, which viewer-protocol.md describes.
-      x-role: viewer
+      x-role: guest
   /api/v1/map:
     get:
       responses:
@@ -1027,6 +1058,47 @@ paths:
           $ref: "#/components/responses/Error"
       security: []
       summary: Redirect a browser to the single sign-on provider.
+  /api/v1/origins:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/query.origin"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Remove an origin.
+      x-role: administrator
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/OriginList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the origins that may call the API and embed share links.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewOrigin"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Origin"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add an origin.
+      x-role: administrator
   /api/v1/parse/budget:
     get:
       parameters:
@@ -1206,6 +1278,54 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Change the caller's password and start a new session.
       x-role: viewer
+  /api/v1/share-links:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.camera"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ShareLinkList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List share links.
+      x-role: supervisor
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewShareLink"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ShareLink"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Create a share link. Its URL is returned once.
+      x-role: supervisor
+  /api/v1/share-links/{link}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.link"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ShareLink"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Revoke a share link, and end its open streams.
+      x-role: supervisor
   /api/v1/sign-in-links:
     post:
       requestBody:
@@ -1455,6 +1575,13 @@ components:
       required: true
       schema:
         type: integer
+    path.link:
+      description: The ID of a share link.
+      in: path
+      name: link
+      required: true
+      schema:
+        type: string
     path.node:
       description: A node name.
       in: path
@@ -1690,6 +1817,12 @@ components:
       name: omit_audio
       schema:
         type: boolean
+    query.origin:
+      description: A scheme, a host and an optional port.
+      in: query
+      name: origin
+      schema:
+        type: string
     query.period_start:
       description: Read the end of a period with this start. A time without a date is its first occurrence after the start.
       in: query
@@ -2833,6 +2966,47 @@ components:
       required:
         - groups
       type: object
+    GuestSession:
+      properties:
+        addresses:
+          items:
+            type: string
+          type: array
+        audio:
+          type: boolean
+        cameras:
+          items:
+            type: integer
+          type: array
+        expires_at:
+          format: date-time
+          type: string
+        omit_live:
+          type: boolean
+        period:
+          $ref: "#/components/schemas/TimeRange"
+        time:
+          format: date-time
+          type: string
+        title:
+          type: string
+        token:
+          type: string
+      required:
+        - cameras
+        - expires_at
+        - time
+        - addresses
+      type: object
+    GuestSignIn:
+      properties:
+        passcode:
+          type: string
+        secret:
+          type: string
+      required:
+        - secret
+      type: object
     Hold:
       properties:
         camera_names:
@@ -3262,6 +3436,36 @@ components:
         - start
         - end
       type: object
+    NewOrigin:
+      properties:
+        origin:
+          type: string
+      required:
+        - origin
+      type: object
+    NewShareLink:
+      properties:
+        audio:
+          type: boolean
+        cameras:
+          items:
+            type: integer
+          type: array
+        expires_at:
+          format: date-time
+          type: string
+        omit_live:
+          type: boolean
+        passcode:
+          type: string
+        period:
+          $ref: "#/components/schemas/TimeRange"
+        title:
+          type: string
+      required:
+        - cameras
+        - expires_at
+      type: object
     NewToken:
       properties:
         expires_at:
@@ -3366,6 +3570,29 @@ components:
         - owned_camera_count
         - used_bytes
         - free_bytes
+      type: object
+    Origin:
+      properties:
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        origin:
+          type: string
+      required:
+        - origin
+        - created_by
+        - created_at
+      type: object
+    OriginList:
+      properties:
+        origins:
+          items:
+            $ref: "#/components/schemas/Origin"
+          type: array
+      required:
+        - origins
       type: object
     ParsedBudget:
       properties:
@@ -3578,6 +3805,66 @@ components:
         - user
         - has_password
         - addresses
+      type: object
+    ShareLink:
+      properties:
+        audio:
+          type: boolean
+        camera_names:
+          items:
+            type: string
+          type: array
+        cameras:
+          items:
+            type: integer
+          type: array
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        expires_at:
+          format: date-time
+          type: string
+        has_passcode:
+          type: boolean
+        id:
+          type: string
+        omit_live:
+          type: boolean
+        period:
+          $ref: "#/components/schemas/TimeRange"
+        qr_code:
+          type: string
+        revoked_at:
+          format: date-time
+          type: string
+        revoked_by:
+          type: string
+        state:
+          type: string
+        title:
+          type: string
+        url:
+          type: string
+      required:
+        - id
+        - cameras
+        - expires_at
+        - camera_names
+        - state
+        - has_passcode
+        - created_by
+        - created_at
+      type: object
+    ShareLinkList:
+      properties:
+        links:
+          items:
+            $ref: "#/components/schemas/ShareLink"
+          type: array
+      required:
+        - links
       type: object
     SignInLinkRequest:
       properties:

@@ -11,10 +11,13 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-const basePolicy = "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; " +
-	"form-action 'self'; frame-ancestors 'none'; connect-src 'self'"
+const (
+	noFrameAncestors = "frame-ancestors 'none'"
+	basePolicy       = "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; " +
+		"form-action 'self'; " + noFrameAncestors + "; connect-src 'self'"
+)
 
-// applyBrowserPolicy lets a console served by any node call this one, and refuses every other
+// applyBrowserPolicy lets a page of any node or of a listed origin call this node, and refuses every other
 // origin. Credentials are never cookies, so a request forged by another site carries none.
 func (s *Server) applyBrowserPolicy(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -24,15 +27,16 @@ func (s *Server) applyBrowserPolicy(next http.Handler) http.Handler {
 		header.Set("Cache-Control", "no-store")
 		header.Set("Content-Security-Policy", basePolicy)
 		if origin := r.Header.Get("Origin"); origin != "" {
-			if !s.isClusterOrigin(origin, r) {
-				s.refuseRequest(w, apierror.Errorf(apierror.Forbidden, "origin %q is not the api.public_url of any node", origin))
+			if !s.isClusterOrigin(origin, r) && !s.isListedOrigin(origin) {
+				s.refuseRequest(w, apierror.Errorf(apierror.Forbidden,
+					`origin %q is neither the api.public_url of a node nor listed; an administrator can run "fieldcam origin add"`, origin))
 				return
 			}
 			header.Set("Access-Control-Allow-Origin", origin)
 			header.Set("Access-Control-Expose-Headers", "*")
 			if r.Method == http.MethodOptions {
 				header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
 				header.Set("Access-Control-Max-Age", "7200")
 				w.WriteHeader(http.StatusNoContent)
 				return
@@ -71,6 +75,11 @@ func (s *Server) serveConsole(w http.ResponseWriter, r *http.Request) {
 		s.refuseRequest(w, apierror.Errorf(apierror.NotFound, "there is no route %s %s", r.Method, r.URL.Path))
 		return
 	}
-	w.Header().Set("Content-Security-Policy", formatConsolePolicy(s.Nodes.List()))
+	policy := basePolicy
+	// Only the guests' page can be framed. It holds no account's session, and has no control that changes anything.
+	if origins := s.listOriginNames(); name == sharePageDirectory && len(origins) > 0 {
+		policy = strings.Replace(policy, noFrameAncestors, "frame-ancestors "+strings.Join(origins, " "), 1)
+	}
+	w.Header().Set("Content-Security-Policy", formatConsolePolicy(policy, s.Nodes.List()))
 	http.FileServerFS(s.Console).ServeHTTP(w, r)
 }

@@ -60,14 +60,17 @@ func (s *Server) createCallerLink(c *call, request client.CallerLinkRequest) (cl
 	}
 	c.auditChange(createLinkAction, &camera, "expires at "+expiresAt.String())
 	url := fmt.Sprintf("%s/call/#%d-%s", baseURL, camera.ID, secret)
+	code, err := encodeQRCode(url)
+	return client.CallerLink{Camera: camera.ID, Name: camera.Name, Group: camera.Group, URL: url, ExpiresAt: expiresAt, QRCode: code}, err
+}
+
+// encodeQRCode returns a data URL of a PNG image of url.
+func encodeQRCode(url string) (string, error) {
 	code, err := qr.Encode(url, qr.M)
 	if err != nil {
-		return client.CallerLink{}, fmt.Errorf("encode the link of the gateway %q as a QR code: %w", baseURL, err)
+		return "", fmt.Errorf("encode a link of %d bytes as a QR code: %w", len(url), err)
 	}
-	return client.CallerLink{
-		Camera: camera.ID, Name: camera.Name, Group: camera.Group, URL: url, ExpiresAt: expiresAt,
-		QRCode: "data:image/png;base64," + base64.StdEncoding.EncodeToString(code.PNG()),
-	}, nil
+	return "data:image/png;base64," + base64.StdEncoding.EncodeToString(code.PNG()), nil
 }
 
 func (s *Server) countLinksSince(account string, start media.Timestamp) int {

@@ -30,7 +30,7 @@ func (c *call) findCamera(id media.CameraID) (*fleet.Camera, error) {
 		}
 		camera = c.server.Fleet.GetCamera(id)
 	}
-	if camera == nil || !c.principal.CoversGroup(camera.Group) {
+	if camera == nil || !c.principal.CoversCamera(id, camera.Group) {
 		c.deniedCamera = camera
 		return nil, fleet.NewNotFoundError(id)
 	}

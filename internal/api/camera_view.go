@@ -104,6 +104,7 @@ func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.
 	view := s.Directory.OpenView()
 	defer view.Close()
 	var request *client.CameraView
+	var sharedCameras []client.CameraID
 	heartbeat := time.NewTimer(client.ViewHeartbeatInterval)
 	defer heartbeat.Stop()
 	for grant, writtenAt := c.principal.Grant, (time.Time{}); ; {
@@ -117,8 +118,11 @@ func (s *Server) writeViewUpdates(ctx context.Context, c *call, conn *websocket.
 			}
 		}
 		update, updated := view.BuildUpdate()
+		if current := s.selectSharedCameras(principal, request); !slices.Equal(current, sharedCameras) {
+			sharedCameras, update.SharedCameras = current, current
+		}
 		// A heartbeat that is nearly due goes with this round, so that a console gets one message per round.
-		if !update.IsEmpty() || time.Since(writtenAt) > client.ViewHeartbeatInterval*3/4 {
+		if !update.IsEmpty() || update.SharedCameras != nil || time.Since(writtenAt) > client.ViewHeartbeatInterval*3/4 {
 			update.NoQuorum = s.lacksQuorum()
 			if err := writeViewUpdate(ctx, conn, &update); err != nil {
 				return err

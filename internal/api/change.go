@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit/outbox"
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ownership/record"
@@ -76,9 +77,9 @@ func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op,
 	if len(events) == 0 {
 		return nil, nil
 	}
-	// The same holds for a new hold or footage request, and a removed one never returns.
+	// The same holds for a new hold, footage request or share link, and a removed one never returns.
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return strings.HasPrefix(key, holdKeys) || strings.HasPrefix(key, upload.RequestKeyPrefix)
+		return strings.HasPrefix(key, holdKeys) || strings.HasPrefix(key, upload.RequestKeyPrefix) || strings.HasPrefix(key, auth.ShareLinkKeyPrefix)
 	})
 	added, err := ch.claimKeys(ctx, keys)
 	if err != nil {

@@ -45,6 +45,10 @@ var keysByAction = map[string]string{
 	cameraUploadAction:   upload.CameraKeyPrefix,
 	"gateway.add":        registry.KeyPrefix,
 	"gateway.revoke":     registry.KeyPrefix,
+	createShareAction:    auth.ShareLinkKeyPrefix,
+	revokeShareAction:    auth.ShareLinkKeyPrefix,
+	addOriginAction:      originKeys,
+	removeOriginAction:   originKeys,
 	"hold.add":           holdKeys,
 	"hold.release":       holdKeys,
 	"retention.set":      retentionKeys,
@@ -107,7 +111,13 @@ func (ch *change) describeOp(op control.Op) (event outbox.Event, isObject bool) 
 		event.Cameras, event.Detail = []outbox.Camera{s.outbox.DescribeCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
 	case retentionKeys, upload.GroupKeyPrefix:
 		event.Cameras, event.Detail = []outbox.Camera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
-	case registry.KeyPrefix:
+	case auth.ShareLinkKeyPrefix:
+		link, isStored := auth.ParseShareLinkOp(op)
+		if !isStored { // The commit also deletes links that expired long ago.
+			return outbox.Event{}, false
+		}
+		event.Cameras, event.Detail = convertSlice(link.Cameras, s.outbox.DescribeCamera), formatShareLink(&link)
+	case registry.KeyPrefix, originKeys:
 		event.Detail = name
 	case userKeys, tokenKeys:
 		event.Detail = name

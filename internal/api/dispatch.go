@@ -116,7 +116,9 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 
 	var release context.CancelFunc
 	if route.isStream {
-		c.ctx, release = s.streams.addStream(c)
+		if c.ctx, release, err = s.streams.addStream(c); err != nil {
+			return err
+		}
 		c.response.Header().Set("X-Accel-Buffering", "no") // By default nginx holds a response back until its buffer is full.
 	} else {
 		c.ctx, release = context.WithTimeout(c.ctx, requestTimeout)

@@ -56,6 +56,9 @@ func (s *Server) replayFootage(c *call) error {
 	if err != nil {
 		return err
 	}
+	if period, series, err = c.limitReplay(period, series); err != nil {
+		return err
+	}
 	endViewing, err := c.auditReplay(camera, period)
 	if err != nil {
 		return err
@@ -65,7 +68,7 @@ func (s *Server) replayFootage(c *call) error {
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame, hasFetched := false, false
 	var markers [media.SeriesCount]continuity.Marker
-	for item, err := range recording.WithholdVideo(s.Recording.Replay(c.ctx, camera.ID, period, series...), codecs, period) {
+	for item, err := range recording.WithholdVideo(c.filterReplay(s.Recording.Replay(c.ctx, camera.ID, period, series...)), codecs, period) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}

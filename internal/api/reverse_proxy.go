@@ -59,12 +59,12 @@ func (s *Server) findBrowserOrigin(r *http.Request) string {
 	return getBaseURL(r)
 }
 
-// formatConsolePolicy returns the Content-Security-Policy that lets a console connect to all nodes. nginx refuses a
+// formatConsolePolicy extends base, whose last directive is connect-src, so that it lets a console connect to all nodes. nginx refuses a
 // response whose headers exceed 4 KiB, so a long list names each node's parent domain in place of its host.
-func formatConsolePolicy(nodes []control.NodeInfo) (policy string) {
+func formatConsolePolicy(base string, nodes []control.NodeInfo) (policy string) {
 	const maxPolicySize = 3400
 	for _, usesWildcards := range []bool{false, true} {
-		sources := []string{basePolicy}
+		sources := []string{base}
 		for _, node := range nodes {
 			address := node.APIURL
 			if usesWildcards {

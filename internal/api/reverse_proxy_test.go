@@ -52,9 +52,9 @@ func TestConsolePolicyOfSixtyNodesFitsTheHeaderBufferOfNginx(t *testing.T) {
 		for index := range 60 {
 			nodes = append(nodes, control.NodeInfo{APIURL: fmt.Sprintf(format, fmt.Sprint(100+index))})
 		}
-		policy := formatConsolePolicy(nodes)
+		policy := formatConsolePolicy(basePolicy, nodes)
 		assert.Less(t, len(policy), 3600)
 		assert.True(t, strings.HasSuffix(policy, " "+expected), policy)
-		assert.NotContains(t, formatConsolePolicy(nodes[:12]), "*")
+		assert.NotContains(t, formatConsolePolicy(basePolicy, nodes[:12]), "*")
 	}
 }

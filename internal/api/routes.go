@@ -8,6 +8,7 @@ import (
 // The least role that a route requires.
 const (
 	anonymous     auth.Role = ""
+	guest                   = auth.RoleGuest
 	viewer                  = auth.RoleViewer
 	dispatcher              = auth.RoleDispatcher
 	supervisor              = auth.RoleSupervisor
@@ -73,9 +74,18 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/gateway/reports", gatewayRole, exchangeJSON(s.reportGateway)},
 		{"POST /api/v1/gateway/claims", gatewayRole, exchangeJSON(s.claimCamera)},
 
-		{"GET /api/v1/live", viewer, serveStream("", s.serveViewer)},
+		{"GET /api/v1/share-links", supervisor, serveJSON(s.listShareLinks, "camera")},
+		{"POST /api/v1/share-links", supervisor, commitAs(createShareAction, exchangeJSON(s.createShareLink))},
+		{"DELETE /api/v1/share-links/{link}", supervisor, commitAs(revokeShareAction, serveJSON(s.revokeShareLink))},
+		{"POST /api/v1/guest-session", anonymous, exchangeJSON(s.openShareLink)},
+		{"GET /api/v1/guest-session", guest, serveJSON(s.getGuestSession)},
+		{"GET /api/v1/origins", administrator, serveJSON(s.listOrigins)},
+		{"POST /api/v1/origins", administrator, commitAs(addOriginAction, exchangeJSON(s.addOrigin))},
+		{"DELETE /api/v1/origins", administrator, commitAs(removeOriginAction, serveJSON(s.removeOrigin, "origin"))},
+
+		{"GET /api/v1/live", guest, serveStream("", s.serveViewer)},
 		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end", "track", "tracks")},
-		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage,
+		{"GET /api/v1/cameras/{id}/replay", guest, serveStream(replaystream.ContentType, s.replayFootage,
 			"start", "end", "track", "tracks")},
 		{"DELETE /api/v1/cameras/{id}/replay-view", viewer, serveJSON(s.endReplayView, "player")},
 		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage,

@@ -19,6 +19,7 @@ import (
 	"example.com/fieldcam/internal/audit/positionaudit"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/basemap"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/preauth"
@@ -49,6 +50,7 @@ type Server struct {
 	trustedProxies []netip.Prefix
 	// oidc is nil unless single sign-on is configured.
 	oidc           *auth.OIDC
+	origins        *control.Table[listedOrigin]
 	httpServer     *http.Server
 	streams        streamSet
 	searchSeries   positionaudit.SeriesSet
@@ -79,6 +81,7 @@ func New(config Config) (*Server, error) {
 		Store:           config.Store,
 		SigningKey:      config.SigningKey,
 		SessionLifetime: config.Settings.API.SessionLifetime,
+		GetClusterTime:  s.getClusterTime,
 		Logger:          config.Logger,
 	})
 	if err != nil {
@@ -90,6 +93,7 @@ func New(config Config) (*Server, error) {
 			return nil, err
 		}
 	}
+	s.origins = control.NewTable(control.TableConfig[listedOrigin]{Store: config.Store, Schema: originSchema, Logger: config.Logger})
 	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
 	mux := s.newMux()
 	s.acceptForwardedRequests(mux)
@@ -142,6 +146,7 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 // Run serves until ctx ends. It then ends the streams and lets other requests finish.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.auth.Close()
+	defer s.origins.Close()
 	defer s.Store.Watch("", s.revisions.addUpdate)()
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup

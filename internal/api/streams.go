@@ -15,6 +15,9 @@ import (
 // credential was withdrawn, or that one of its cameras left the caller's groups.
 const accessCheckInterval = 200 * time.Millisecond
 
+// maxStreamsPerLink keeps a link that has become public from taking a node's capacity from dispatchers.
+const maxStreamsPerLink = 64
+
 var errStopping = apierror.Errorf(apierror.Unavailable, "the node is stopping")
 
 // stream is one open response of any duration. streamSet.mutex guards cameras.
@@ -29,23 +32,31 @@ type stream struct {
 type streamSet struct {
 	handlers sync.WaitGroup
 
-	mutex     sync.Mutex
-	byCall    map[*call]*stream
-	isStopped bool
+	mutex  sync.Mutex
+	byCall map[*call]*stream
+	// countByLink has the number of guests' streams of each share link that has some.
+	countByLink map[string]int
+	isStopped   bool
 }
 
 // addStream returns a context that ends when the caller loses any permission or the server stops.
-func (s *streamSet) addStream(c *call) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(c.ctx)
+func (s *streamSet) addStream(c *call) (context.Context, context.CancelFunc, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped {
-		cancel(errStopping)
-		return ctx, func() {}
+		return c.ctx, nil, errStopping
 	}
 	if s.byCall == nil {
-		s.byCall = map[*call]*stream{}
+		s.byCall, s.countByLink = map[*call]*stream{}, map[string]int{}
 	}
+	link := c.principal.Link
+	if link != nil {
+		if s.countByLink[link.ID] >= maxStreamsPerLink {
+			return c.ctx, nil, apierror.Errorf(apierror.Unavailable, "this link has its limit of %d connections to this node", maxStreamsPerLink)
+		}
+		s.countByLink[link.ID]++
+	}
+	ctx, cancel := context.WithCancelCause(c.ctx)
 	s.byCall[c] = &stream{principal: c.principal, cancel: cancel}
 	s.handlers.Add(1)
 	return ctx, func() {
@@ -53,8 +64,13 @@ func (s *streamSet) addStream(c *call) (context.Context, context.CancelFunc) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.byCall, c)
+		if link != nil {
+			if s.countByLink[link.ID]--; s.countByLink[link.ID] == 0 {
+				delete(s.countByLink, link.ID)
+			}
+		}
 		s.handlers.Done()
-	}
+	}, nil
 }
 
 // addCamera makes the stream of c, if it is one, end when the caller loses access to camera.
@@ -97,6 +113,9 @@ func (s *Server) refreshPrincipal(principal auth.Principal) (auth.Principal, err
 	if err == nil && !current.Includes(principal.Grant) {
 		err = apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", current.Name)
 	}
+	if err == nil && current.Link != nil && s.lacksQuorum() {
+		err = errLinkUnconfirmed
+	}
 	return current, err
 }
 
@@ -110,7 +129,7 @@ func (s *Server) checkStreamAccess(open *stream) error {
 
 func (s *Server) checkCameraAccess(principal auth.Principal, ids ...media.CameraID) error {
 	for _, id := range ids {
-		if camera := s.Fleet.GetCamera(id); camera == nil || !principal.CoversGroup(camera.Group) {
+		if camera := s.Fleet.GetCamera(id); camera == nil || !principal.CoversCamera(id, camera.Group) {
 			return fleet.NewNotFoundError(id)
 		}
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/netip"
 	"strings"
@@ -60,6 +61,9 @@ func (s *Server) endReplayView(c *call) (noContent, error) {
 }
 
 func (s *Server) serveViewer(c *call) error {
+	if err := c.requireLiveAccess(); err != nil {
+		return err
+	}
 	s.Live.Serve(c.response, c.request, s.newViewerAccess(c, ""))
 	return nil
 }
@@ -67,6 +71,9 @@ func (s *Server) serveViewer(c *call) error {
 // AuthenticateViewer returns what an RTSP reader with token may do.
 func (s *Server) AuthenticateViewer(ctx context.Context, token string, source net.Addr) (live.Access, error) {
 	principal, err := s.auth.Authenticate(ctx, token)
+	if principal.Link != nil {
+		err = apierror.Errorf(apierror.Unauthenticated, "RTSP needs an API token, not a share link")
+	}
 	remote, _ := netip.ParseAddrPort(source.String())
 	return s.newViewerAccess(&call{server: s, source: remote.Addr(), principal: principal}, "RTSP"), err
 }
@@ -75,7 +82,7 @@ func (s *Server) AuthenticateViewer(ctx context.Context, token string, source ne
 func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 	endsByCamera := map[media.CameraID][]func(){}
 	var deniedCameras sync.Map
-	return live.Access{
+	access := live.Access{
 		Authorize: func(id media.CameraID) error {
 			principal, err := s.auth.Refresh(c.principal)
 			if err != nil {
@@ -104,4 +111,10 @@ func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 			}
 		},
 	}
+	if link := c.principal.Link; link != nil {
+		period := media.TimeRange{Start: link.CreatedAt, End: math.MaxInt64}
+		access.NewFrameFilter = func() func(*media.Frame) bool { return newGuestFilter(link, period).admitFrame }
+		access.MaxSubscriptions = len(link.Cameras)
+	}
+	return access
 }

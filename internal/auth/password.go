@@ -49,13 +49,33 @@ func (h *passwordHash) matchesPassword(password string) bool {
 
 // hashNewPassword validates and hashes a password that is being set.
 func (s *Service) hashNewPassword(ctx context.Context, password string) (*passwordHash, error) {
-	if length := utf8.RuneCountInString(password); length < minPasswordLength || length > maxPasswordLength {
-		return nil, apierror.Errorf(apierror.Invalid, "password has %d characters, expected %d to %d",
-			length, minPasswordLength, maxPasswordLength)
+	return s.hashSecret(ctx, "password", password, minPasswordLength, maxPasswordLength)
+}
+
+// hashSecret hashes the value of the field fieldName, if its number of characters is within the limits.
+func (s *Service) hashSecret(ctx context.Context, fieldName, secret string, minLength, maxLength int) (*passwordHash, error) {
+	if length := utf8.RuneCountInString(secret); length < minLength || length > maxLength {
+		return nil, apierror.Errorf(apierror.Invalid, "%s has %d characters, expected %d to %d", fieldName, length, minLength, maxLength)
 	}
 	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.hashSlots.Release(1)
-	return newPasswordHash(password), nil
+	return newPasswordHash(secret), nil
+}
+
+// limitAttempt runs verify, which computes a hash, within the limits of buckets and of concurrent hashes, and counts its failure.
+func (s *Service) limitAttempt(ctx context.Context, buckets failureBuckets, verify func() bool) (isAccepted bool, err error) {
+	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer s.hashSlots.Release(1)
+	// Attempts that were queued together must not all pass an earlier check.
+	if err := buckets.checkLimits(); err != nil {
+		return false, err
+	}
+	if isAccepted = verify(); !isAccepted {
+		buckets.countFailure()
+	}
+	return isAccepted, nil
 }

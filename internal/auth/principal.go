@@ -8,11 +8,14 @@ import (
 	"unicode/utf8"
 
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/media"
 )
 
 const (
 	// AllGroups in Grant.Groups stands for every camera group.
 	AllGroups = "*"
+
+	tokenNamePrefix = "token:"
 
 	maxGroupCount = 1000
 	maxNameLength = 254
@@ -28,6 +31,9 @@ const (
 	RoleSupervisor    Role = "supervisor"
 	RoleAdministrator Role = "administrator"
 )
+
+// RoleGuest is the role of a share link's holder. It is below every role of an account, and no account can have it.
+const RoleGuest Role = "guest"
 
 var rolesByRank = []Role{RoleViewer, RoleDispatcher, RoleSupervisor, RoleAdministrator}
 
@@ -64,11 +70,22 @@ func (g Grant) validate() error {
 
 // Principal is an authenticated caller.
 type Principal struct {
-	// Name is the user name, or "token:" and the name of an API token.
+	// Name is the user name, "token:" and the name of an API token, or GuestNamePrefix and the ID of a link.
 	Name string
 	Grant
 	HasPassword bool
-	credential  credential
+	// Link is nil except for a guest, whose Grant has no group.
+	Link         *ShareLink
+	creatorGrant Grant
+	credential   credential
+}
+
+// CoversCamera reports whether p may see camera, which is in group. A link shows only what its creator may see now.
+func (p Principal) CoversCamera(camera media.CameraID, group string) bool {
+	if p.Link != nil {
+		return slices.Contains(p.Link.Cameras, camera) && p.creatorGrant.CoversGroup(group)
+	}
+	return p.CoversGroup(group)
 }
 
 // credential identifies an account as it was when a secret was verified. It holds no permissions,
@@ -76,7 +93,10 @@ type Principal struct {
 type credential struct {
 	Account string `json:"account"`
 	IsToken bool   `json:"token,omitempty"`
-	// Generation must equal User.Generation or Token.Digest.
+	// IsShareLink makes Account the ID of a link. IsUnlocked says that its passcode, if it has one, was checked.
+	IsShareLink bool `json:"share_link,omitempty"`
+	IsUnlocked  bool `json:"unlocked,omitempty"`
+	// Generation must equal User.Generation, Token.Digest or ShareLink.Digest.
 	Generation string `json:"generation"`
 	// SessionID and ExpiresAt are zero when an API token is used directly.
 	SessionID string    `json:"session,omitempty"`

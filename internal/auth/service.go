@@ -1,8 +1,8 @@
-// Package auth owns users, API tokens, roles and sessions.
+// Package auth owns users, API tokens, share links, roles and sessions.
 //
 // Accounts live in the control state, which every node caches, and a session is a claim signed
 // with the cluster's key. Any node therefore authenticates a request, and signs a local user in,
-// without a quorum. The package imports control, wait and apierror, and starts no goroutine; a Service is
+// without a quorum. The package imports control, media, wait and apierror, and starts no goroutine; a Service is
 // safe for concurrent use.
 package auth
 
@@ -20,6 +20,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
 
 const (
@@ -38,7 +39,9 @@ type Config struct {
 	SigningKey []byte
 	// SessionLifetime defaults to DefaultSessionLifetime.
 	SessionLifetime time.Duration
-	Logger          *slog.Logger
+	// GetClusterTime dates share links. It defaults to this host's clock.
+	GetClusterTime func() media.Timestamp
+	Logger         *slog.Logger
 }
 
 // Service authenticates requests and manages accounts.
@@ -46,20 +49,24 @@ type Service struct {
 	store           control.Store
 	signingKey      []byte
 	sessionLifetime time.Duration
+	getClusterTime  func() media.Timestamp
 	logger          *slog.Logger
 
 	users         *control.Table[User]
 	tokens        *control.Table[Token]
 	signOuts      *control.Table[signOut]
 	refreshGrants *control.Table[refreshGrant]
+	shareLinks    *control.Table[ShareLink]
+	sharedCameras shareIndex
 	// pendingSignOuts maps a session ID, or a User.Generation for all its sessions, to its signOut until that is committed.
 	pendingSignOuts sync.Map
 	// roleMappings is set by NewOIDC.
 	roleMappings []RoleMapping
 
 	syncGroup singleflight.Group
-	failures  *failureLimiter
-	hashSlots *semaphore.Weighted
+	// Wrong passcodes are counted apart, so that guests cannot lock out users.
+	failures, guestFailures *failureLimiter
+	hashSlots               *semaphore.Weighted
 }
 
 // New returns a Service that follows the control state until Close.
@@ -68,7 +75,7 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("configure authentication: the signing key has %d bytes, fewer than %d",
 			len(config.SigningKey), minSigningKeySize)
 	}
-	return &Service{
+	s := &Service{
 		store:           config.Store,
 		signingKey:      config.SigningKey,
 		sessionLifetime: cmp.Or(config.SessionLifetime, DefaultSessionLifetime),
@@ -78,8 +85,17 @@ func New(config Config) (*Service, error) {
 		refreshGrants:   control.NewTable(control.TableConfig[refreshGrant]{Store: config.Store, Schema: refreshSchema, Logger: config.Logger}),
 		logger:          cmp.Or(config.Logger, slog.Default()),
 		failures:        newFailureLimiter(),
+		guestFailures:   newFailureLimiter(),
 		hashSlots:       semaphore.NewWeighted(maxConcurrentHashes),
-	}, nil
+		getClusterTime:  config.GetClusterTime,
+	}
+	if s.getClusterTime == nil {
+		s.getClusterTime = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
+	}
+	s.shareLinks = control.NewTable(control.TableConfig[ShareLink]{
+		Store: config.Store, Schema: shareLinkSchema, OnChange: s.sharedCameras.applyChanges, Logger: config.Logger,
+	})
+	return s, nil
 }
 
 // Close stops following the control state.
@@ -88,17 +104,21 @@ func (s *Service) Close() {
 	s.tokens.Close()
 	s.signOuts.Close()
 	s.refreshGrants.Close()
+	s.shareLinks.Close()
 }
 
-// Authenticate returns the holder of an API token or a session token.
+// Authenticate returns the holder of an API token, a session token or the secret of a share link.
 func (s *Service) Authenticate(ctx context.Context, bearer string) (Principal, error) {
 	var (
 		subject credential
 		err     error
 	)
-	if strings.HasPrefix(bearer, tokenPrefix) {
+	switch {
+	case strings.HasPrefix(bearer, tokenPrefix):
 		subject, err = parseTokenSecret(bearer)
-	} else {
+	case strings.HasPrefix(bearer, shareSecretPrefix):
+		subject = parseShareSecret(bearer)
+	default:
 		subject, err = verifyClaim[credential](s, purposeSession, bearer)
 	}
 	if err != nil {
@@ -124,6 +144,9 @@ func (s *Service) resolveLatest(ctx context.Context, subject credential) (Princi
 }
 
 func (s *Service) resolveCredential(subject credential) (Principal, error) {
+	if subject.IsShareLink {
+		return s.resolveGuest(subject)
+	}
 	if subject.SessionID != "" {
 		if s.isSignedOut(subject.SessionID) || s.isSignedOut(subject.Generation) || time.Now().After(subject.ExpiresAt) {
 			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the session has ended; sign in again")
@@ -138,7 +161,7 @@ func (s *Service) resolveCredential(subject credential) (Principal, error) {
 			expiry := row.Value.ExpiresAt.UTC().Format(time.RFC3339)
 			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "API token %q expired at %s", row.Name, expiry)
 		}
-		return Principal{Name: "token:" + row.Name, Grant: row.Value.Grant, credential: subject}, nil
+		return Principal{Name: tokenNamePrefix + row.Name, Grant: row.Value.Grant, credential: subject}, nil
 	}
 	row, exists := s.users.Get(subject.Account)
 	if !exists || row.Value.Disabled || row.Value.Generation != subject.Generation {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 )
 
 const (
@@ -34,17 +35,15 @@ func (s *Service) SignIn(ctx context.Context, username, password string, source 
 		return Session{}, err
 	}
 	s.syncAccounts(ctx)
-	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
+	var row control.Row[User]
+	isAccepted, err := s.limitAttempt(ctx, buckets, func() bool {
+		row, _ = s.users.Get(name)
+		return cmp.Or(row.Value.Password, absentPassword).matchesPassword(password) && !row.Value.Disabled
+	})
+	if err != nil {
 		return Session{}, err
 	}
-	defer s.hashSlots.Release(1)
-	// Attempts that were queued together must not all pass on the first check.
-	if err := buckets.checkLimits(); err != nil {
-		return Session{}, err
-	}
-	row, _ := s.users.Get(name)
-	if !cmp.Or(row.Value.Password, absentPassword).matchesPassword(password) || row.Value.Disabled {
-		buckets.countFailure()
+	if !isAccepted {
 		return Session{Principal: Principal{Name: row.Name}},
 			apierror.Errorf(apierror.Unauthenticated, "the user name or password is wrong, or the account is disabled")
 	}

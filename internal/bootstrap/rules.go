@@ -29,6 +29,8 @@ var restoreRules = map[string]restoreRule{
 	"api/key-claims/":      {merge: control.KeepLaterChange},
 	"api/pending-events/":  {merge: control.KeepLaterChange},
 	"api/last-changes/":    {merge: control.KeepLaterChange},
+	"api/origins/":         {merge: control.KeepLaterChange},
+	"auth/share-links/":    {merge: control.KeepLaterChange},
 	"archive/head":         {advance: archive.AdvanceForRestore, merge: archive.MergeHeads},
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},

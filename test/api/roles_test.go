@@ -79,6 +79,15 @@ var routeCases = []struct {
 	{"DELETE /api/v1/cameras/{id}/footage-requests/{request}", "", viewer, 404, 404}, // There is no such request.
 	{"GET /api/v1/export-key", "", viewer, 200, 200},
 
+	{"POST /api/v1/guest-session", ` {"secret":"fcl1.a.b"}`, anonymous, 401, 401},
+	{"GET /api/v1/guest-session", "", viewer, 400, 400},                                                        // An account is no guest.
+	{"POST /api/v1/share-links", ` {"cameras":[1],"expires_at":"2020-01-01T00:00:00Z"}`, supervisor, 400, 404}, // That time has passed.
+	{"GET /api/v1/share-links", "?camera=1", supervisor, 200, 404},
+	{"DELETE /api/v1/share-links/{link}", "", supervisor, 404, 404}, // There is no such link.
+	{"POST /api/v1/origins", ` {"origin":"https://cad.example"}`, administrator, 200, 403},
+	{"GET /api/v1/origins", "", administrator, 200, 200},
+	{"DELETE /api/v1/origins", "?origin=https://cad.example", administrator, 204, 403},
+
 	{"GET /api/v1/export", "?camera=1&PERIOD", supervisor, 200, 404},
 	{"POST /api/v1/holds", ` {"case_number":"1","cameras":[1],"start":"2027-01-01T00:00:00Z","end":"2027-01-02T00:00:00Z"}`, supervisor,
 		200, 404},

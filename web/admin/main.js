@@ -10,6 +10,7 @@ import { createHoldsPage } from "./holds.js";
 import { createIncidentsPage } from "./incidents.js";
 import { createModemsPage } from "./modems.js";
 import { createRetentionPage } from "./retention.js";
+import { createSharingPage } from "./sharing.js";
 import { createTokensPage } from "./tokens.js";
 import { createUploadsPage } from "./uploads.js";
 import { createUsersPage } from "./users.js";
@@ -26,6 +27,7 @@ const PAGES = [
   { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
   { id: "gateways", title: "Gateways", role: "administrator", createPage: createGatewaysPage },
   { id: "holds", title: "Legal holds", role: "supervisor", createPage: createHoldsPage },
+  { id: "sharing", title: "Sharing", role: "supervisor", createPage: createSharingPage },
   { id: "retention", title: "Retention", role: "supervisor", createPage: createRetentionPage },
   { id: "users", title: "Users", role: "administrator", createPage: createUsersPage },
   { id: "tokens", title: "API tokens", role: "administrator", createPage: createTokensPage },

@@ -54,7 +54,7 @@ export function openCallerDialog({ directory }, cameraId, copiesLink = false) {
   const closeButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Close");
   /** @type {HTMLDialogElement} */
   const dialog = openDialog(directory.getName(cameraId), createElement("div", { className: "stack" },
-    createElement("div", { className: "caller-link" },
+    createElement("div", { className: "link-code" },
       link && createElement("img", { src: link.qr_code, alt: "QR code of the link" }),
       createElement("div", { className: "stack" }, state, link && createElement("code", {}, link.url), terms)),
     errorText, createElement("div", { className: "actions" }, endButton, link && copyButton, closeButton)));

@@ -36,6 +36,8 @@ class ViewContent {
   groups = [];
   /** @type {Page | undefined} */
   page;
+  /** @type {number[]} The followed cameras that a share link shows. */
+  sharedIds = [];
 
   /** @param {any} update A message of docs/camera-view.md. */
   applyUpdate(update) {
@@ -47,6 +49,7 @@ class ViewContent {
     }
     this.cells = update.cells ?? this.cells;
     this.groups = update.groups ?? this.groups;
+    this.sharedIds = update.shared_cameras ?? this.sharedIds;
     this.page = update.page ?? this.page;
   }
 }

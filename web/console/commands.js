@@ -3,6 +3,7 @@ import { openBookmarkForm } from "../lib/bookmark.js";
 import { getClusterTime } from "../lib/clock.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
+import { openShareForm, openShareLinkList } from "../lib/share-links.js";
 import { createCallerLink } from "./caller-link.js";
 import { describeFixAge, findNearest } from "./camera-state.js";
 import { focusTimeInput } from "./controls.js";
@@ -24,7 +25,7 @@ import { createViewLink } from "./view-url.js";
  * @property {import("./wall.js").Wall} wall
  * @property {import("./timeline.js").Timeline} timeline
  * @property {import("../map/map-panel.js").MapPanel} map
- * @property {boolean} canExport
+ * @property {boolean} isSupervisor
  */
 
 const NEAREST_CAMERA_COUNT = 3;
@@ -103,7 +104,7 @@ function getMarkedTime(playback, pictureTime = NaN) {
  * @param {Model} model
  * @param {Views} views
  */
-function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport }) {
+function createWallCommands(model, { cameraPanel, wall, map, timeline, isSupervisor }) {
   const { directory, layout } = model;
   return {
     focusSearch: defineCommand("Find a camera", "/", () => cameraPanel.focusSearch()),
@@ -128,9 +129,18 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
       if (!camera) throw new Error("Add the camera to bookmark to the wall first.");
       openBookmarkForm(camera, getMarkedTime(model.playback, wall.getSelectedTile()?.getPictureTime()), () => timeline.restartPolling());
     }),
+    shareCameras: defineCommand("Share with someone who has no account", "h", () => {
+      if (!isSupervisor) throw new Error("Sharing needs the supervisor role. Copy the link and send it to a supervisor.");
+      if (layout.cameraIds.length === 0) throw new Error("Add the cameras to share to the wall first.");
+      openShareForm(layout.cameraIds.map((id) => ({ id, name: directory.getName(id), isChosen: id === layout.selectedId })), timeline.takeSelection());
+    }),
+    listShareLinks: defineCommand("Share links of the feed", "u", () => {
+      if (!isSupervisor) throw new Error("Only a supervisor can see and revoke the links by which this camera is shared.");
+      if (layout.selectedId) openShareLinkList({ id: layout.selectedId, name: directory.getName(layout.selectedId) });
+    }),
     clearSelection: defineCommand("Clear the export range", "escape", () => timeline.setSelection(undefined)),
     exportVideo: defineCommand("Export video", "e", () => {
-      if (!canExport) throw new Error("Exporting needs the supervisor role. Copy the link and send it to a supervisor.");
+      if (!isSupervisor) throw new Error("Exporting needs the supervisor role. Copy the link and send it to a supervisor.");
       if (layout.cameraIds.length === 0) throw new Error("Add the cameras to export to the wall first.");
       const time = model.playback.getTime();
       openExportDialog(layout.cameraIds.map((id) => ({ id, name: directory.getName(id) })),

@@ -35,7 +35,7 @@ export function startConsole(container, session) {
   const map = new MapPanel(model);
   /** @type {Wall} */
   const wall = new Wall(model, () => commands);
-  const commands = createCommands(model, { cameraPanel, wall, map, timeline, canExport: includesRole(session.user.role, "supervisor") });
+  const commands = createCommands(model, { cameraPanel, wall, map, timeline, isSupervisor: includesRole(session.user.role, "supervisor") });
   cameraPanel.addButton(createCommandButton("phone", commands.createCallerLink, "Ask a caller for video"));
   const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
   container.append(cameraPanel.element, createElement("div", { className: "stage" }, wall.element, map.element), footer);

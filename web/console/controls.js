@@ -52,7 +52,8 @@ export function createControls({ playback }, commands) {
       speedSelect, createTimeForm(playback), liveButton),
     createElement("div", { className: "row" },
       createCommandButton("bookmark", commands.addBookmark),
-      createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("download", commands.exportVideo, "Export"),
+      createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("share", commands.shareCameras, "Share"),
+      createCommandButton("download", commands.exportVideo, "Export"),
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));
 }
 

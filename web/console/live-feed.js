@@ -22,11 +22,11 @@ export class LiveFeed {
   #playout = new LivePlayout((frame) => this.#submitFrame(frame));
 
   /**
-   * @param {import("./console.js").Model} model
+   * @param {import("../stream/live-viewer.js").LiveViewer} viewer
    * @param {number} cameraId
    * @param {import("../player/player.js").Player} player
    */
-  constructor({ viewer }, cameraId, player) {
+  constructor(viewer, cameraId, player) {
     this.#viewer = viewer;
     this.#player = player;
     player.start();

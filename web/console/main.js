@@ -1,13 +1,7 @@
 import { createElement } from "../lib/dom.js";
 import { startShell } from "../lib/shell.js";
 import { showCard } from "../lib/sign-in.js";
-
-const HIGH_PROFILE_CODEC = "avc1.64001f";
-
-async function isBrowserSupported() {
-  const hasInterfaces = "VideoDecoder" in window && "OffscreenCanvas" in window && "any" in AbortSignal;
-  return hasInterfaces && (await VideoDecoder.isConfigSupported({ codec: HIGH_PROFILE_CODEC })).supported;
-}
+import { isBrowserSupported } from "../player/support.js";
 
 // An insecure origin hides WebCodecs in every browser; startShell explains that case.
 if (isSecureContext && !await isBrowserSupported()) {

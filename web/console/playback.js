@@ -19,6 +19,8 @@ export class Playback extends Observable {
   audibleId = 0;
   /** @type {Set<number>} The cameras whose live pictures skip the jitter buffer. */
   lowestDelayIds = new Set();
+  /** @type {import("../lib/time-range.js").TimeRange | undefined} The only recording that may be requested, on the page of a share link. */
+  period;
   #animationFrame = 0;
 
   /** Returns the time that the wall shows. */

@@ -41,7 +41,7 @@ export class ReplayFeed {
   #startedAt = readClock();
 
   /**
-   * @param {import("./console.js").Model} model
+   * @param {import("./tile-feed.js").FeedModel} model
    * @param {number} cameraId
    * @param {import("../player/player.js").Player} player
    */
@@ -51,8 +51,8 @@ export class ReplayFeed {
     this.#player = player;
     this.#restartPlayer();
     this.#reader = this.#openReader();
-    if (this.#isNearPresent()) this.#subscription = model.viewer.subscribe(cameraId, (frame) => this.#addFrames([frame]));
-    if (this.#subscription) model.viewer.setOptions(this.#subscription, { codecs: player.codecs });
+    if (this.#isNearPresent()) this.#subscription = model.viewer?.subscribe(cameraId, (frame) => this.#addFrames([frame]));
+    if (this.#subscription) model.viewer?.setOptions(this.#subscription, { codecs: player.codecs });
     player.onCodecsChange = () => this.#followCodecs();
   }
 
@@ -66,7 +66,7 @@ export class ReplayFeed {
       this.#audioSubmittedUntil = -Infinity;
       this.#reader.close();
       this.#reader = this.#openReader();
-      if (this.#subscription) viewer.setOptions(this.#subscription, { hasAudio });
+      if (this.#subscription) viewer?.setOptions(this.#subscription, { hasAudio });
     }
     this.#reader.position = playback.getTime();
     this.#player.setPosition(playback.getTime());
@@ -94,12 +94,12 @@ export class ReplayFeed {
     this.#player.onCodecsChange = undefined;
     this.#reader.close();
     this.#audio?.close();
-    if (this.#subscription) this.#model.viewer.unsubscribe(this.#subscription);
+    if (this.#subscription) this.#model.viewer?.unsubscribe(this.#subscription);
   }
 
   /** Reads the footage again, without the frames that the player cannot decode. */
   #followCodecs() {
-    if (this.#subscription) this.#model.viewer.setOptions(this.#subscription, { codecs: this.#player.codecs });
+    if (this.#subscription) this.#model.viewer?.setOptions(this.#subscription, { codecs: this.#player.codecs });
     this.#buffer = new FrameBuffer();
     this.#videoFrames = [];
     this.#restartPlayer();
@@ -117,6 +117,7 @@ export class ReplayFeed {
       position: this.#model.playback.getTime(),
       hasAudio: this.#audio !== undefined,
       codecs: this.#player.codecs,
+      period: this.#model.playback.period,
       onFrames: (frames) => this.#addFrames(frames),
     });
   }
@@ -131,7 +132,7 @@ export class ReplayFeed {
 
   /** @param {Frame[]} frames */
   #addFrames(frames) {
-    if (this.#subscription && !this.#isNearPresent()) this.#model.viewer.unsubscribe(this.#subscription);
+    if (this.#subscription && !this.#isNearPresent()) this.#model.viewer?.unsubscribe(this.#subscription);
     for (const frame of frames) if (!frame.coding.isH265 || this.#player.codecs.includes("h265")) this.#buffer.addFrame(frame);
     this.#buffer.dropBefore(this.#model.playback.getTime() - REORDER_MARGIN_MS);
     this.#videoFrames = this.#buffer.listVideoFrames();

@@ -1,9 +1,7 @@
 import { convertRem, createElement } from "../lib/dom.js";
+import { refreshTiles } from "./tile-refresh.js";
 import { Tile } from "./tile.js";
 
-const STATUS_INTERVAL_MS = 50;
-/** A page whose scripts have not run for this long is covered by a warning. */
-const WATCHDOG_TIMEOUT_MS = 1000;
 const PICTURE_ASPECT_RATIO = 16 / 9;
 /** The height of a tile's header and footer. */
 const TILE_BARS_HEIGHT_REM = 4.2;
@@ -33,19 +31,10 @@ export class Wall {
   constructor(model, getCommands) {
     this.#model = model;
     this.#getCommands = getCommands;
-    const cover = createElement("div", { className: "wall-watchdog", "aria-hidden": "true" }, "Not live: this page is not responding");
-    this.element = createElement("section", { className: "wall", "aria-label": "Video wall" }, this.#placeholder, cover);
+    this.element = createElement("section", { className: "wall", "aria-label": "Video wall" }, this.#placeholder, refreshTiles(this.#tiles, model.playback));
     model.layout.addObserver(() => this.#renderTiles());
-    model.playback.addObserver(() => this.#tiles.forEach((tile) => tile.followPlayback()));
     for (const type of ["wheel", "pointerdown"]) this.element.addEventListener(type, () => (this.#followsSelection = false), { passive: true });
     new ResizeObserver(() => this.#arrangeGrid()).observe(this.element);
-
-    // The compositor runs this animation, so it ends even if a blocked main thread freezes the marks.
-    const watchdog = cover.animate({ opacity: [0, 1] }, { duration: WATCHDOG_TIMEOUT_MS, easing: "step-end", fill: "forwards" });
-    setInterval(() => (watchdog.currentTime = 0), WATCHDOG_TIMEOUT_MS / 4);
-    const renderStatuses = () => this.#tiles.forEach((tile) => tile.renderStatus());
-    setInterval(renderStatuses, STATUS_INTERVAL_MS);
-    document.addEventListener("visibilitychange", renderStatuses);
     addEventListener("watchcameras", (event) => {
       event.preventDefault();
       model.playback.returnToLive();

@@ -21,6 +21,7 @@ const ICON_PATHS = {
   plus: "M5 12h14M12 5v14",
   rewind: "M20 6l-8 6 8 6zM11 6l-8 6 8 6z",
   search: "M4 10a6 6 0 1012 0 6 6 0 10-12 0M15 15l5 5",
+  share: "M12 15V3M8 7l4-4 4 4M8 11H5v10h14V11h-3",
   sound: "M4 9v6h4l5 4V5L8 9zM16.5 9a4 4 0 010 6M19 6a8 8 0 010 12",
   stepBack: "M6 6v12M18 6l-8 6 8 6z",
   stepForward: "M18 6v12M6 6l8 6-8 6z",

@@ -1,5 +1,6 @@
 import { raceAddresses } from "./async.js";
 import { readClock } from "./clock.js";
+import { storage } from "./storage.js";
 
 export const API_PREFIX = "/api/v1";
 const TOKEN_KEY = "fieldcam.token";
@@ -17,9 +18,9 @@ const MAX_CHANGE_ATTEMPTS = 4;
 const MAX_REPEATED_CHANGE_AGE_MS = 5000;
 
 /** Base URLs of the nodes. The one that answered last is first. */
-let addresses = [...new Set([location.origin, ...localStorage.getItem(ADDRESSES_KEY)?.split(" ") ?? []])];
+let addresses = [...new Set([location.origin, ...storage.getItem(ADDRESSES_KEY)?.split(" ") ?? []])];
 /** The page's own copy of the stored token, so that it never acts as a user other than the one that it shows. */
-let token = localStorage.getItem(TOKEN_KEY);
+let token = storage.getItem(TOKEN_KEY);
 /** @type {Promise<unknown>} Settles when no request that replaces the token is in flight. */
 let tokenReplacement = Promise.resolve();
 /** The revision of the cluster's state in the last answer of a node with a quorum. */
@@ -29,7 +30,7 @@ let isAlertStreamMarked = false;
 
 // "pageshow" covers a page that returns from the back-forward cache.
 for (const type of ["storage", "pageshow"]) {
-  addEventListener(type, () => tokenReplacement.then(() => localStorage.getItem(TOKEN_KEY) !== token && restartPage()));
+  addEventListener(type, () => tokenReplacement.then(() => storage.getItem(TOKEN_KEY) !== token && restartPage()));
 }
 
 /** An unsuccessful response. A status of 0 means that no node answered. */
@@ -63,7 +64,7 @@ export function getToken() {
 export function requestSession(method, path, body) {
   const result = requestJSON(method, path, body).then((session) => {
     token = session.token;
-    localStorage.setItem(TOKEN_KEY, session.token);
+    storage.setItem(TOKEN_KEY, session.token);
     return session;
   });
   tokenReplacement = result.catch(() => {});
@@ -73,7 +74,7 @@ export function requestSession(method, path, body) {
 /** Goes on to the other nodes, so that the session ends even while a node is down or the cluster has no quorum. */
 export async function signOut() {
   const request = { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true };
-  localStorage.removeItem(TOKEN_KEY);
+  storage.removeItem(TOKEN_KEY);
   document.body.replaceChildren();
   tokenReplacement = raceAddresses(addresses, (address, signal) => fetchFromNode(address, "/session", { ...request, signal }),
     { ...READ_OPTIONS, getPenalty: getMarkPenalty }).catch(() => {});
@@ -83,7 +84,7 @@ export async function signOut() {
 
 /** Discards the token, unless another window has replaced it, and reloads the page. */
 export function endSession() {
-  if (localStorage.getItem(TOKEN_KEY) === token) localStorage.removeItem(TOKEN_KEY);
+  if (storage.getItem(TOKEN_KEY) === token) storage.removeItem(TOKEN_KEY);
   restartPage();
 }
 
@@ -103,7 +104,7 @@ export function learnAddresses(announced) {
   const startIndex = Math.floor(ADDRESS_ROTATION * announced.length);
   const known = [location.origin, ...announced.slice(startIndex), ...announced.slice(0, startIndex)];
   addresses = [...new Set([...addresses.filter((address) => known.includes(address)), ...known])];
-  localStorage.setItem(ADDRESSES_KEY, known.join(" "));
+  storage.setItem(ADDRESSES_KEY, known.join(" "));
 }
 
 /** @param {string} address The base URL to try first from now on. */

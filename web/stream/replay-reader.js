@@ -39,12 +39,13 @@ export class ReplayReader {
   #controller = new AbortController();
 
   /** @param {Omit<ReplayTarget, "signal"> & {position: number, hasAudio: boolean}} options */
-  constructor({ cameraId, position, hasAudio, codecs, onFrames }) {
+  constructor({ cameraId, position, hasAudio, codecs, period, onFrames }) {
     const { signal } = this.#controller;
     this.#target = {
       cameraId,
       hasAudio,
       codecs,
+      period,
       signal,
       onFrames: (frames) => {
         this.#newestFrameTime = frames.findLast(({ track }) => track === "video")?.picture.time ?? this.#newestFrameTime;

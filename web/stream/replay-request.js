@@ -10,6 +10,7 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
  * @property {number} cameraId
  * @property {boolean} [hasAudio]
  * @property {string[]} [codecs] The video codecs to accept, if fewer than DECODABLE_CODECS.
+ * @property {TimeRange} [period] Nothing outside it is requested.
  * @property {AbortSignal} [signal]
  * @property {(frames: import("./records.js").Frame[]) => void} onFrames
  */
@@ -61,7 +62,8 @@ export async function readReplay(target, range) {
  * @param {TimeRange} range
  * @param {boolean} [isLowRateOnly]
  */
-async function readResponse({ cameraId, hasAudio, codecs, signal: targetSignal, onFrames }, range, isLowRateOnly) {
+async function readResponse({ cameraId, hasAudio, codecs, period, signal: targetSignal, onFrames }, range, isLowRateOnly) {
+  if (period && (range.end <= period.start || range.start >= period.end)) return { gaps: [] };
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const failover = new AbortController();
   const signal = AbortSignal.any([timeout, failover.signal, targetSignal ?? timeout]);

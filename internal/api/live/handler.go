@@ -62,6 +62,11 @@ type Access struct {
 	OnView func(media.CameraID)
 	// OnViewEnd is called once for each OnView, when that subscription ends.
 	OnViewEnd func(media.CameraID)
+	// NewFrameFilter, unless it is nil, returns the filter of a new subscription. The viewer gets only the frames for which
+	// that returns true, and it may remove their payloads.
+	NewFrameFilter func() func(*media.Frame) bool
+	// MaxSubscriptions, unless it is zero, replaces protocol.MaxSubscriptions.
+	MaxSubscriptions int
 }
 
 // Handler serves the live protocol.

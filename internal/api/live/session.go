@@ -37,6 +37,8 @@ type feed struct {
 	offline bool
 	// unsupportedCodec is protocol.Notice.UnsupportedCodec.
 	unsupportedCodec string
+	// admitFrame is from Access.NewFrameFilter, or nil.
+	admitFrame func(*media.Frame) bool
 }
 
 // session is one connection.
@@ -188,6 +190,10 @@ func (s *session) queueFrames(now media.Instant) {
 				Type: protocol.NoticeSourceDelay, Subscription: item.Subscription, DelayMs: sourceDelay.Milliseconds(),
 			})
 		}
+		if s.access.NewFrameFilter != nil && !s.feeds[item.Subscription].admitFrame(&item.Frame) {
+			item.Frame.ReleasePayload()
+			continue
+		}
 		s.writer.writeFrame(now, &protocol.Frame{
 			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,
 			EarliestCapture: s.clock.earliestReading(item.EarliestCapture.Add(-sourceDelay)),
@@ -258,8 +264,8 @@ func parseOptions(request *protocol.Request) fanout.Options {
 }
 
 func (s *session) openFeed(request receivedRequest) error {
-	if len(s.feeds) >= protocol.MaxSubscriptions {
-		return fmt.Errorf("the connection has reached its limit of %d subscriptions", protocol.MaxSubscriptions)
+	if limit := cmp.Or(s.access.MaxSubscriptions, protocol.MaxSubscriptions); len(s.feeds) >= limit {
+		return fmt.Errorf("the connection has reached its limit of %d subscriptions", limit)
 	}
 	if err := s.access.Authorize(request.Camera); err != nil {
 		return err
@@ -273,6 +279,9 @@ func (s *session) openFeed(request receivedRequest) error {
 		IsOnLowRate: request.OnLowRate,
 	})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
+	if s.access.NewFrameFilter != nil {
+		s.feeds[request.Subscription].admitFrame = s.access.NewFrameFilter()
+	}
 	s.handler.feedCount.Add(1)
 	s.access.OnView(request.Camera)
 	return nil
