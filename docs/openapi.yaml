@@ -574,6 +574,24 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Replace a camera's override of its group's upload settings.
       x-role: administrator
+  /api/v1/cameras/{id}/whep:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.track"
+      requestBody:
+        content:
+          application/sdp: {}
+        required: true
+      responses:
+        "201":
+          content:
+            application/sdp: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Answer a WHEP offer for a camera's live feed. Location names the session.
+      x-role: guest
   /api/v1/download-links:
     post:
       requestBody:
@@ -1475,6 +1493,27 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Change, disable or enable a user.
       x-role: administrator
+  /api/v1/whep-sessions/{session}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.session"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: End a WHEP session.
+      x-role: guest
+    patch:
+      parameters:
+        - $ref: "#/components/parameters/path.session"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Accept and discard a WHEP player's trickled candidates.
+      x-role: guest
   /debug/pprof/{profile}:
     get:
       parameters:
@@ -1603,6 +1642,13 @@ components:
       required: true
       schema:
         type: integer
+    path.session:
+      description: The ID of a WHEP session on this node.
+      in: path
+      name: session
+      required: true
+      schema:
+        type: string
     query.action:
       description: Only this action, such as footage.export.
       in: query

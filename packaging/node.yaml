@@ -87,6 +87,10 @@ host:
 #  listen:
 #  tls_listen:
 
+#whep:
+#  listen:
+#  public_addresses:
+
 #log:
 #  level: info
 #  format: text

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/api/whep"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -71,6 +72,8 @@ type Config struct {
 	Gateways  *registry.Service
 	Monitor   *health.Monitor
 	Live      LiveHandler
+	// WHEP is nil unless whep.listen is set.
+	WHEP *whep.Server
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 

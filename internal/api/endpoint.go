@@ -16,6 +16,8 @@ type endpoint struct {
 	// requestType and responseType are nil unless the body is JSON.
 	requestType, responseType reflect.Type
 	contentType               string
+	// status is set by withStatus.
+	status int
 	// action is set by commitAs.
 	action string
 	// isStream lifts the request timeout. The handler is canceled when its credential is withdrawn.
@@ -63,8 +65,14 @@ func receiveFile[Response any](handle func(*call) (Response, error), parameters 
 	return result
 }
 
-func serveRaw(contentType string, handle func(*call) error) endpoint {
-	return endpoint{handle: handle, contentType: contentType}
+func serveRaw(contentType string, handle func(*call) error, parameters ...string) endpoint {
+	return endpoint{handle: handle, parameters: parameters, contentType: contentType}
+}
+
+// withStatus describes a handler that writes status, in place of 200, when it succeeds.
+func (e endpoint) withStatus(status int) endpoint {
+	e.status = status
+	return e
 }
 
 func serveStream(contentType string, handle func(*call) error, parameters ...string) endpoint {

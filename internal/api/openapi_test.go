@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"flag"
+	"net/http"
 	"os"
 	"reflect"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -100,7 +103,7 @@ func listParameterKeys(route route) (keys []string) {
 }
 
 func (d openAPIDocument) describeOperation(route route, written object) object {
-	status, response := "200", object{"description": "Success."}
+	status, response := strconv.Itoa(cmp.Or(route.status, http.StatusOK)), object{"description": "Success."}
 	switch {
 	case route.isRedirect:
 		status = "303"

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"net/http"
+
 	"example.com/fieldcam/internal/api/replaystream"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/webrtcport"
 )
 
 // The least role that a route requires.
@@ -84,6 +87,9 @@ func (s *Server) listRoutes() []route {
 		{"DELETE /api/v1/origins", administrator, commitAs(removeOriginAction, serveJSON(s.removeOrigin, "origin"))},
 
 		{"GET /api/v1/live", guest, serveStream("", s.serveViewer)},
+		{"POST /api/v1/cameras/{id}/whep", guest, serveRaw(webrtcport.ContentType, s.createWHEPSession, "track").withStatus(http.StatusCreated)},
+		{"PATCH " + whepSessionPath + "{session}", guest, serveJSON(s.patchWHEPSession)},
+		{"DELETE " + whepSessionPath + "{session}", guest, serveJSON(s.deleteWHEPSession)},
 		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end", "track", "tracks")},
 		{"GET /api/v1/cameras/{id}/replay", guest, serveStream(replaystream.ContentType, s.replayFootage,
 			"start", "end", "track", "tracks")},

@@ -38,6 +38,7 @@ type Node struct {
 	OIDC    OIDC    `yaml:"oidc"`
 	Map     Map     `yaml:"map"`
 	RTSP    RTSP    `yaml:"rtsp"`
+	WHEP    WHEP    `yaml:"whep"`
 }
 
 // Log configures the log on standard error.
@@ -110,6 +111,14 @@ type Map struct {
 	// GeocoderURL is the search endpoint of a server that is compatible with Nominatim.
 	GeocoderURL string `yaml:"geocoder_url"`
 	Attribution string `yaml:"attribution"`
+}
+
+// WHEP configures the port that serves live feeds over WebRTC.
+type WHEP struct {
+	// Listen is the address of a UDP and a TCP port. An empty one closes both.
+	Listen string `yaml:"listen"`
+	// PublicAddresses are the IP addresses at which players reach Listen, if they are not the host's own.
+	PublicAddresses []string `yaml:"public_addresses"`
 }
 
 // RTSP configures the ports that serve live feeds to other systems. An empty address closes its port.

@@ -90,11 +90,7 @@ func (d *decoder) completeGateway(g *Gateway) {
 			d.reportProblem(fmt.Sprintf("pull_networks[%d]", index), "%q is not an IP address or a network; write it as 10.0.0.5 or 10.0.0.0/24", text)
 		}
 	}
-	for index, text := range g.WebRTCAddresses {
-		if _, err := netip.ParseAddr(text); err != nil {
-			d.reportProblem(fmt.Sprintf("webrtc_addresses[%d]", index), "%q is not an IP address", text)
-		}
-	}
+	d.validateIPAddresses("webrtc_addresses", g.WebRTCAddresses)
 	d.completeGatewayListeners(g)
 }
 

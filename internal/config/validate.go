@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -121,6 +122,14 @@ func (d *decoder) validateAddress(path, address string) (host, port string, ok b
 	return host, port, true
 }
 
+func (d *decoder) validateIPAddresses(path string, texts []string) {
+	for index, text := range texts {
+		if _, err := netip.ParseAddr(text); err != nil {
+			d.reportProblem(fmt.Sprintf("%s[%d]", path, index), "%q is not an IP address", text)
+		}
+	}
+}
+
 // validateListeners reports whether the settings from which advertised addresses derive are valid.
 func (d *decoder) validateListeners(n *Node) bool {
 	problemCount := len(d.problems)
@@ -132,12 +141,13 @@ func (d *decoder) validateListeners(n *Node) bool {
 	var listeners []listener
 	settings := [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen}, {"api.listen", n.API.Listen}}
 	for _, optional := range [][2]string{
-		{"rtsp.listen", n.RTSP.Listen}, {"rtsp.tls_listen", n.RTSP.TLSListen}, {"ingest.tls_listen", n.Ingest.TLSListen},
+		{"rtsp.listen", n.RTSP.Listen}, {"rtsp.tls_listen", n.RTSP.TLSListen}, {"ingest.tls_listen", n.Ingest.TLSListen}, {"whep.listen", n.WHEP.Listen},
 	} {
 		if optional[1] != "" {
 			settings = append(settings, optional)
 		}
 	}
+	d.validateIPAddresses("whep.public_addresses", n.WHEP.PublicAddresses)
 	if n.RTSP.TLSListen != "" && n.API.PlainHTTP {
 		d.reportProblem("rtsp.tls_listen", "RTSPS uses the HTTPS certificate; remove api.plain_http")
 	}

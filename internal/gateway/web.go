@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -44,13 +43,11 @@ func (g *gateway) openWHIP() (*whip.Server, error) {
 	const protocol = "whip"
 	config := whip.Config{
 		Listen: g.settings.WebRTCListen, Accept: g.acceptPush,
+		PublicAddresses: g.settings.WebRTCAddresses,
 		RunPush: func(ctx context.Context, accepted push.Session, client net.Addr, input *source.Input) {
 			g.runPush(ctx, accepted, protocol, client, input)
 		},
 		OnRefusal: func(client net.Addr, err error) { g.refusePush(protocol, client, err) },
-	}
-	for _, text := range g.settings.WebRTCAddresses {
-		config.PublicAddresses = append(config.PublicAddresses, netip.MustParseAddr(text)) // The file was validated.
 	}
 	return whip.New(config)
 }

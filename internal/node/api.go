@@ -35,6 +35,10 @@ func (n *node) buildAPI() error {
 		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
 		Logger: n.logger, Registerer: n.registry,
 	})
+	whepServer, err := n.buildWHEP()
+	if err != nil {
+		return err
+	}
 	n.api, err = api.New(api.Config{
 		Settings:           n.settings,
 		Version:            n.version,
@@ -64,6 +68,7 @@ func (n *node) buildAPI() error {
 		Logger:             n.logger,
 		Registry:           n.registry,
 		Live:               n.buildLive(),
+		WHEP:               whepServer,
 	})
 	if err != nil {
 		return err

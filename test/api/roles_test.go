@@ -60,7 +60,10 @@ var routeCases = []struct {
 	{"POST /api/v1/download-links", ` {"path":"/api/v1/audit.csv"}`, viewer, 200, 200},
 	{"GET /api/v1/cameras", "", viewer, 200, 200},
 	{"GET /api/v1/groups", "", viewer, 200, 200},
-	{"GET /api/v1/live", "", viewer, 426, 426}, // The request is not a WebSocket upgrade.
+	{"GET /api/v1/live", "", viewer, 426, 426},               // The request is not a WebSocket upgrade.
+	{"POST /api/v1/cameras/{id}/whep", "", viewer, 409, 404}, // The node has no WebRTC port.
+	{"PATCH /api/v1/whep-sessions/{session}", "", viewer, 204, 204},
+	{"DELETE /api/v1/whep-sessions/{session}", "", viewer, 404, 404},
 	{"GET /api/v1/camera-view", "", viewer, 426, 426},
 	{"GET /api/v1/cameras/{id}", "", viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/timeline", "?PERIOD", viewer, 200, 404},

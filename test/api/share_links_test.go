@@ -21,9 +21,12 @@ import (
 
 // guestRoutes are the only routes that accept the credential of a share link, with their answers to routeCases.
 var guestRoutes = map[string]int{
-	"GET /api/v1/guest-session":       http.StatusOK,
-	"GET /api/v1/live":                http.StatusUpgradeRequired,
-	"GET /api/v1/cameras/{id}/replay": http.StatusOK,
+	"GET /api/v1/guest-session":              http.StatusOK,
+	"GET /api/v1/live":                       http.StatusUpgradeRequired,
+	"GET /api/v1/cameras/{id}/replay":        http.StatusOK,
+	"POST /api/v1/cameras/{id}/whep":         http.StatusConflict,
+	"PATCH /api/v1/whep-sessions/{session}":  http.StatusNoContent,
+	"DELETE /api/v1/whep-sessions/{session}": http.StatusNotFound,
 }
 
 func newShareRequest(cameras ...client.CameraID) client.NewShareLink {

@@ -1,6 +1,6 @@
 // Package rtsp serves live feeds over RTSP and RTSPS, for other video walls and recorders.
 //
-// It imports fanout and live; the caller authenticates. Each connection has one feed, with a
+// It imports fanout, live and rtpfeed; the caller authenticates. Each connection has one feed, with a
 // fan-out cursor and a goroutine of its own, so a slow reader skips as a slow viewer does.
 package rtsp
 
@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/api/rtpfeed"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/preauth"
@@ -197,24 +198,24 @@ func (s *server) openStream(
 		return refuseRequest(base.StatusNotFound, "the path is not /cameras/ID or /cameras/ID/low")
 	}
 	id, _ := strconv.Atoi(match[1]) // The pattern allows only a number.
-	f := &feed{hub: s.Hub, camera: media.CameraID(id), track: media.TrackVideo, playRequests: make(chan *gortsplib.ServerSession, 1)}
+	f := &feed{Feed: rtpfeed.Feed{Hub: s.Hub, Camera: media.CameraID(id), Track: media.TrackVideo}, playRequests: make(chan *gortsplib.ServerSession, 1)}
 	if match[2] != "" {
-		f.track = media.TrackLowVideo
+		f.Track = media.TrackLowVideo
 	}
 	if open, _ := conn.UserData().(*feed); open != nil {
-		if open.camera != f.camera || open.track != f.track {
+		if open.Camera != f.Camera || open.Track != f.Track {
 			return refuseRequest(base.StatusBadRequest, "a connection carries one feed; open another connection")
 		}
 		return &base.Response{StatusCode: base.StatusOK}, open.stream, nil
 	}
 	var err error
-	if f.access, err = s.Authenticate(s.ctx, findToken(request, query), conn.NetConn().RemoteAddr()); err != nil {
+	if f.Access, err = s.Authenticate(s.ctx, findToken(request, query), conn.NetConn().RemoteAddr()); err != nil {
 		return refuseRequest(base.StatusUnauthorized, err.Error())
 	}
 	preauth.FindConn(conn.NetConn()).LiftLimits()
-	if err = f.access.Authorize(f.camera); err != nil && f.access.Synchronize != nil {
-		f.access.Synchronize()
-		err = f.access.Authorize(f.camera)
+	if err = f.Access.Authorize(f.Camera); err != nil && f.Access.Synchronize != nil {
+		f.Access.Synchronize()
+		err = f.Access.Authorize(f.Camera)
 	}
 	if err != nil {
 		return refuseRequest(base.StatusNotFound, err.Error())
@@ -230,7 +231,7 @@ func (s *server) openStream(
 	f.sendDelay.socket = preauth.FindConn(conn.NetConn()).Conn
 	conn.SetUserData(f)
 	s.feeds.Go(func() {
-		s.Logger.Debug("RTSP feed ended", "camera", f.camera, "error", f.serveReader())
+		s.Logger.Debug("RTSP feed ended", "camera", f.Camera, "error", f.serveReader())
 		conn.Close()
 	})
 	return &base.Response{StatusCode: base.StatusOK}, f.stream, nil

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"example.com/fieldcam/internal/gateway/push"
+	"example.com/fieldcam/internal/webrtcport"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -60,12 +61,12 @@ func (s *Server) acceptOffer(w http.ResponseWriter, r *http.Request, client net.
 	if err != nil {
 		return "", http.StatusUnprocessableEntity, err
 	}
-	connection, err := s.transport.newPeerConnection(parsed)
+	connection, err := newPeerConnection(s.port.Settings, parsed)
 	if err != nil {
 		return "", http.StatusServiceUnavailable, fmt.Errorf("create a WebRTC connection: %w", err)
 	}
 	created := newSession(s.ctx, connection, camera, parsed, &s.counters)
-	if answer, err = created.answerOffer(); err == nil && s.startSession(id, created, client) {
+	if answer, err = webrtcport.AnswerOffer(created.ctx, connection, parsed.text); err == nil && s.startSession(id, created, client) {
 		return answer, http.StatusCreated, nil
 	}
 	if created.close(); s.ctx.Err() != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/webrtcport"
 )
 
 var errNoVideo = errors.New("the offer sends no H.264 or H.265 video; set the encoder to one of them")
@@ -23,8 +24,7 @@ type videoCodec struct {
 	mimeType string
 }
 
-// offer is an offer without its candidates. The gateway thus sends only to addresses from which an authenticated binding
-// request has come, and never to one that a client names.
+// offer is an offer without its candidates.
 type offer struct {
 	text  string
 	video videoCodec
@@ -34,12 +34,10 @@ type offer struct {
 
 // parseOffer checks that text sends one video track and at most one audio track.
 func parseOffer(text []byte) (parsed offer, _ error) {
-	var description sdp.SessionDescription
-	if err := description.Unmarshal(text); err != nil {
-		return offer{}, fmt.Errorf("parse the offer: %w", err)
+	description, err := webrtcport.ParseOffer(text)
+	if err != nil {
+		return offer{}, err
 	}
-	isCandidate := func(attribute sdp.Attribute) bool { return attribute.IsICECandidate() }
-	description.Attributes = slices.DeleteFunc(description.Attributes, isCandidate)
 	sectionCounts := map[string]int{}
 	for _, section := range description.MediaDescriptions {
 		kind := section.MediaName.Media
@@ -55,7 +53,6 @@ func parseOffer(text []byte) (parsed offer, _ error) {
 			role, _ := section.Attribute(sdp.AttrKeyConnectionSetup)
 			parsed.video, parsed.canStartDTLS = selectVideoCodec(section), role == sdp.ConnectionRoleActpass.String()
 		}
-		section.Attributes = slices.DeleteFunc(section.Attributes, isCandidate)
 	}
 	if parsed.video.mimeType == "" {
 		return offer{}, errNoVideo
@@ -75,22 +72,4 @@ func selectVideoCodec(section *sdp.MediaDescription) videoCodec {
 		}
 	}
 	return videoCodec{}
-}
-
-// sortCandidates puts UDP before TCP in an answer, and IPv4 before IPv6. pion lists them in any order, and ffmpeg reads only the first.
-func sortCandidates(answer string) string {
-	lines, indexes := strings.SplitAfter(answer, "\n"), []int{}
-	var candidates []string
-	for index, line := range lines {
-		if strings.HasPrefix(line, "a=candidate:") {
-			indexes, candidates = append(indexes, index), append(candidates, line)
-		}
-	}
-	// The key's own colon is the only one in the line of an IPv4 candidate.
-	computeRank := func(line string) int { return 2*strings.Count(line, " tcp ") + min(strings.Count(line, ":")-1, 1) }
-	slices.SortStableFunc(candidates, func(a, b string) int { return computeRank(a) - computeRank(b) })
-	for position, index := range indexes {
-		lines[index] = candidates[position]
-	}
-	return strings.Join(lines, "")
 }

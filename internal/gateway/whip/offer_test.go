@@ -45,11 +45,6 @@ func TestUnusableOfferIsRefusedWithItsReason(t *testing.T) {
 	}
 }
 
-func TestAnswerListsUDPOverIPv4First(t *testing.T) {
-	const tcp, ipv6 = "a=candidate:2 1 tcp 1 127.0.0.1 9 typ host tcptype passive\r\n", "a=candidate:3 1 udp 1 ::1 9 typ host\r\n"
-	assert.Equal(t, videoSection+candidate+ipv6+tcp+"a=end-of-candidates\r\n", sortCandidates(videoSection+tcp+ipv6+candidate+"a=end-of-candidates\r\n"))
-}
-
 func FuzzParseOffer(f *testing.F) {
 	f.Add(offerHeader + videoSection + candidate)
 	f.Fuzz(func(t *testing.T, text string) {

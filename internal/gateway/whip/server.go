@@ -1,6 +1,6 @@
 // Package whip receives video over WHIP (RFC 9725): an offer in an HTTP request, then WebRTC on one UDP and one TCP port.
 //
-// It imports agent/source, gateway/push, media, preauth, udpsocket and wire. A Server is safe for concurrent use. Each session has a goroutine that
+// It imports agent/source, gateway/push, media, webrtcport and wire. A Server is safe for concurrent use. Each session has a goroutine that
 // runs its source, two for each track and one for its path, and Close waits for them.
 package whip
 
@@ -9,13 +9,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/gateway/push"
+	"example.com/fieldcam/internal/webrtcport"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 	Path        = "/whip"
 	sessionPath = Path + "/sessions/"
 
-	sdpContentType = "application/sdp"
+	sdpContentType = webrtcport.ContentType
 	maxOfferBytes  = 64 << 10
 )
 
@@ -31,8 +30,8 @@ const (
 type Config struct {
 	// Listen is the host and the number of both the UDP and the TCP port.
 	Listen string
-	// PublicAddresses are those at which senders reach Listen, if they are not the host's own.
-	PublicAddresses []netip.Addr
+	// PublicAddresses are the IP addresses at which senders reach Listen, if they are not the host's own.
+	PublicAddresses []string
 	Accept          push.AcceptFunc
 	// RunPush calls accepted.Run.
 	RunPush func(ctx context.Context, accepted push.Session, client net.Addr, input *source.Input)
@@ -42,12 +41,12 @@ type Config struct {
 
 // Server is the WHIP endpoint. Mount it at Path and below.
 type Server struct {
-	config    Config
-	transport *transport
-	routes    *http.ServeMux
-	counters  counters
-	ctx       context.Context
-	cancel    context.CancelFunc
+	config   Config
+	port     *webrtcport.Port
+	routes   *http.ServeMux
+	counters counters
+	ctx      context.Context
+	cancel   context.CancelFunc
 
 	mutex sync.Mutex
 	// sessions is indexed by the random ID in each one's URL.
@@ -69,11 +68,11 @@ type Statistics struct {
 
 // New opens the WebRTC ports.
 func New(config Config) (*Server, error) {
-	transport, err := openTransport(config.Listen, config.PublicAddresses)
+	port, err := webrtcport.Open(config.Listen, config.PublicAddresses)
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, transport: transport, routes: http.NewServeMux(), sessions: map[string]*session{}}
+	s := &Server{config: config, port: port, routes: http.NewServeMux(), sessions: map[string]*session{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	for _, path := range []string{Path, Path + "/{$}", Path + "/{secret}"} {
 		s.routes.HandleFunc("POST "+path, s.createSession)
@@ -91,7 +90,7 @@ func (s *Server) Close() error {
 	s.cancel()
 	s.mutex.Unlock()
 	s.running.Wait()
-	return s.transport.close()
+	return s.port.Close()
 }
 
 // GetStatistics returns the current values.
@@ -133,10 +132,9 @@ func (s *Server) requireSession(handle func(http.ResponseWriter, *http.Request, 
 
 func deleteSession(_ http.ResponseWriter, _ *http.Request, ending *session) { ending.cancel(io.EOF) }
 
-// patchSession discards trickled candidates, as parseOffer does those of an offer, and refuses an ICE restart.
 func patchSession(w http.ResponseWriter, r *http.Request, _ *session) {
-	if strings.Trim(r.Header.Get("If-Match"), `"`) == "*" {
-		http.Error(w, "ICE restarts are not supported; send a new offer", http.StatusUnprocessableEntity)
+	if err := webrtcport.CheckPatch(r.Header); err != nil {
+		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		return
 	}
 	writeNoContent(w, r)

@@ -3,7 +3,6 @@ package whip
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/gateway/push"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/webrtcport"
 )
 
 const (
@@ -82,34 +82,13 @@ func newSession(ctx context.Context, connection *webrtc.PeerConnection, camera p
 	return s
 }
 
-// answerOffer returns an answer with all of the gateway's candidates.
-func (s *session) answerOffer() (string, error) {
-	if err := s.connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: s.offer.text}); err != nil {
-		return "", fmt.Errorf("apply the offer: %w", err)
-	}
-	gathered := webrtc.GatheringCompletePromise(s.connection)
-	answer, err := s.connection.CreateAnswer(nil)
-	if err == nil {
-		err = s.connection.SetLocalDescription(answer)
-	}
-	if err != nil {
-		return "", fmt.Errorf("answer the offer: %w", err)
-	}
-	select {
-	case <-gathered:
-		return sortCandidates(s.connection.LocalDescription().SDP), nil
-	case <-s.ctx.Done():
-		return "", context.Cause(s.ctx)
-	}
-}
-
 // start returns the session's media as a source's input, which ends with the session.
 func (s *session) start() *source.Input {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.readers.Go(s.watchPath)
 	return source.NewRTPInput(source.RTPInputConfig{
-		Name: "whip", Codec: s.offer.video.codec, Packets: s.packets, Sender: s.ctx, StartTimeout: connectTimeout, OnPicture: s.addPicture,
+		Name: "whip", Codec: s.offer.video.codec, Packets: s.packets, Sender: s.ctx, StartTimeout: webrtcport.ConnectTimeout, OnPicture: s.addPicture,
 	})
 }
 

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -103,6 +105,9 @@ func (f *fixture) configureNode(index int, node *config.Node) {
 	f.ingestAddresses = append(f.ingestAddresses[:index], node.Ingest.Listen)
 	if relays := strings.Fields(os.Getenv("TEST_INGEST_ADDRESSES")); index < len(relays) {
 		node.Ingest.Advertise = relays[index]
+	}
+	if os.Getenv("TEST_WHEP") != "" {
+		node.WHEP.Listen = net.JoinHostPort(netip.MustParseAddrPort(node.Ingest.Listen).Addr().String(), "8190")
 	}
 	if f.nodesPerSite > 0 {
 		node.FailureDomain = fmt.Sprint("site", index/f.nodesPerSite)

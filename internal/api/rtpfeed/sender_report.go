@@ -1,4 +1,4 @@
-package rtsp
+package rtpfeed
 
 import (
 	"time"
@@ -12,14 +12,15 @@ import (
 
 const senderReportInterval = 2 * time.Second
 
-// senderReporter replaces gortsplib's reports, which lack the CNAME by which RFC 3550 readers pair sound with video.
-type senderReporter struct {
+// SenderReporter makes the sender reports of one track. Those of gortsplib lack the CNAME by which RFC 3550 readers pair
+// sound with video, and those of pion date a packet by when it is sent.
+type SenderReporter struct {
 	packetCount, octetCount uint32
 	nextReportAt            media.Instant
 }
 
-// countPacket returns the report to send after packet, or nil.
-func (r *senderReporter) countPacket(packet *rtp.Packet, presentationTime time.Time, name string) *rtcp.CompoundPacket {
+// CountPacket returns the report to send after packet, or nil.
+func (r *SenderReporter) CountPacket(packet *rtp.Packet, presentationTime time.Time, name string) *rtcp.CompoundPacket {
 	r.packetCount++
 	r.octetCount += uint32(len(packet.Payload))
 	now := media.Now()

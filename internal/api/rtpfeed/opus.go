@@ -1,4 +1,4 @@
-package rtsp
+package rtpfeed
 
 import (
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpsimpleaudio"

@@ -1,12 +1,13 @@
-package rtsp
+package rtpfeed
 
 import (
 	"bytes"
 	"errors"
 	"time"
 
-	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/pion/rtp"
 
@@ -21,36 +22,27 @@ const (
 	// RFC 3551 assigns these to G.711 at 8 kHz in one channel.
 	muLawPayloadType = 0
 	aLawPayloadType  = 8
-	// maxSequenceJump is below the 3,000 from which RFC 3550 readers discard a packet.
-	maxSequenceJump = 1000
 )
 
 var errFormatChanged = errors.New("a track's format has changed, so the reader needs a new description")
 
-// packetizer turns the frames of one track into RTP packets.
-type packetizer struct {
-	media    *description.Media
-	encode   func(payload []byte) ([]*rtp.Packet, error)
-	reporter senderReporter
-	codec    media.VideoCodec
+// Packetizer turns the frames of one track into RTP packets.
+type Packetizer struct {
+	Format format.Format
+	encode func(payload []byte) ([]*rtp.Packet, error)
+	codec  media.VideoCodec
 	// isStarted is set from the first frame on.
 	isStarted bool
-	// sequenceOffset is the number of RTP sequence numbers that were skipped for gaps.
-	sequenceOffset uint16
 }
 
-func describeMedia(mediaType description.MediaType, payloadFormat format.Format) *description.Media {
-	return &description.Media{Type: mediaType, Formats: []format.Format{payloadFormat}}
-}
-
-// newPacketizer takes the track's format from one of its keyframes.
-func newPacketizer(keyframe *media.Frame) (*packetizer, error) {
+// NewPacketizer takes the track's format from one of its keyframes. maxPayloadSize, unless it is zero, limits video packets.
+func NewPacketizer(keyframe *media.Frame, maxPayloadSize int) (*Packetizer, error) {
 	if keyframe.Track == media.TrackAudio {
 		return newAudioPacketizer(keyframe.Payload)
 	}
 	codec := keyframe.VideoCodec()
-	videoFormat, encode, err := createVideoEncoder(video.ReadParameterSets(codec, keyframe.Payload))
-	return &packetizer{media: describeMedia(description.MediaTypeVideo, videoFormat), codec: codec, encode: func(payload []byte) ([]*rtp.Packet, error) {
+	videoFormat, encode, err := createVideoEncoder(video.ReadParameterSets(codec, keyframe.Payload), maxPayloadSize)
+	return &Packetizer{Format: videoFormat, codec: codec, encode: func(payload []byte) ([]*rtp.Packet, error) {
 		units, err := nal.SplitLengthPrefixed(payload, nal.LengthSize)
 		if err != nil {
 			return nil, err
@@ -59,26 +51,26 @@ func newPacketizer(keyframe *media.Frame) (*packetizer, error) {
 	}}, err
 }
 
-func createVideoEncoder(sets video.ParameterSets) (format.Format, func([][]byte) ([]*rtp.Packet, error), error) {
+func createVideoEncoder(sets video.ParameterSets, maxPayloadSize int) (format.Format, func([][]byte) ([]*rtp.Packet, error), error) {
 	sps, pps := sets.GetLast(nal.KindSPS), sets.GetLast(nal.KindPPS)
 	if sets.Codec == media.CodecH265 {
 		h265 := &format.H265{PayloadTyp: videoPayloadType, VPS: sets.GetLast(nal.KindVPS), SPS: sps, PPS: pps}
-		encoder, err := h265.CreateEncoder()
-		return h265, encoder.Encode, err
+		encoder := &rtph265.Encoder{PayloadType: videoPayloadType, PayloadMaxSize: maxPayloadSize}
+		return h265, encoder.Encode, encoder.Init()
 	}
 	h264 := &format.H264{PayloadTyp: videoPayloadType, PacketizationMode: 1, SPS: sps, PPS: pps}
-	encoder, err := h264.CreateEncoder()
-	return h264, encoder.Encode, err
+	encoder := &rtph264.Encoder{PayloadType: videoPayloadType, PacketizationMode: h264.PacketizationMode, PayloadMaxSize: maxPayloadSize}
+	return h264, encoder.Encode, encoder.Init()
 }
 
-func newAudioPacketizer(firstPayload []byte) (*packetizer, error) {
+func newAudioPacketizer(firstPayload []byte) (*Packetizer, error) {
 	first, err := media.ParseAudioPacket(firstPayload)
 	if err != nil {
 		return nil, err
 	}
 	header := firstPayload[:len(firstPayload)-len(first.Data)]
 	audio, encode, err := createAudioEncoder(first)
-	return &packetizer{media: describeMedia(description.MediaTypeAudio, audio), encode: func(payload []byte) ([]*rtp.Packet, error) {
+	return &Packetizer{Format: audio, encode: func(payload []byte) ([]*rtp.Packet, error) {
 		data, hasSameFormat := bytes.CutPrefix(payload, header)
 		if !hasSameFormat {
 			return nil, errFormatChanged
@@ -117,22 +109,19 @@ func createAudioEncoder(packet media.AudioPacket) (format.Format, func([]byte) (
 	}
 }
 
-// packetizeFrame returns the packets of a frame that is presented at elapsed. It skips an RTP sequence number
-// for each of the missingCount frames before it, which readers report as loss.
-func (p *packetizer) packetizeFrame(frame *media.Frame, elapsed time.Duration, missingCount uint64) ([]*rtp.Packet, error) {
+// PacketizeFrame returns the packets of a frame that is presented at elapsed.
+func (p *Packetizer) PacketizeFrame(frame *media.Frame, elapsed time.Duration, followsGap bool) ([]*rtp.Packet, error) {
 	if frame.VideoCodec() != p.codec {
 		return nil, errFormatChanged
 	}
 	payload := frame.Payload
-	if frame.Track.IsVideo() && frame.IsKeyframe() && (!p.isStarted || missingCount > 0 || video.ParseEntryPoint(frame).IsBrokenLink) {
+	if frame.Track.IsVideo() && frame.IsKeyframe() && (!p.isStarted || followsGap || video.ParseEntryPoint(frame).IsBrokenLink) {
 		payload = video.BuildRestartPayload(frame)
 	}
 	p.isStarted = true
 	packets, err := p.encode(payload)
-	p.sequenceOffset += uint16(min(missingCount, maxSequenceJump))
 	for _, packet := range packets {
-		packet.SequenceNumber += p.sequenceOffset
-		packet.Timestamp += uint32(int64(elapsed.Seconds() * float64(p.media.Formats[0].ClockRate())))
+		packet.Timestamp += uint32(int64(elapsed.Seconds() * float64(p.Format.ClockRate())))
 	}
 	return packets, err
 }

@@ -1,4 +1,4 @@
-package whip
+package webrtcport
 
 import (
 	"errors"
