@@ -41,6 +41,8 @@ type Config struct {
 	// OnWarning, if set, is called when a call returns an answer with NoQuorumHeader or SingleCopyHeader
 	// because no node gave a better one. Calls may be concurrent.
 	OnWarning func(message string)
+	// OnQueued, if set, is called about every 2 s while a replay or an export waits for its turn, with its position in the queue.
+	OnQueued func(position int)
 	// VideoCodecs lists the codecs that the caller decodes besides CodecH264. Viewers and replays get no picture in another.
 	VideoCodecs []VideoCodec
 }

@@ -49,7 +49,7 @@ type Download struct {
 	EstimatedBytes int64
 }
 
-// Export streams a ZIP archive with one MP4 file per camera, a report and a signed manifest.
+// Export streams a ZIP archive with one MP4 file per camera, a report and a signed manifest. While every node is busy, it waits for its turn.
 func (c *Client) Export(ctx context.Context, export ExportRequest) (*Download, error) {
 	query := encodePeriod(export.Period)
 	setParameter(query, "case_number", export.CaseNumber)
@@ -75,9 +75,9 @@ func (c *Client) preferReadyNode(ctx context.Context) {
 }
 
 func (c *Client) startDownload(ctx context.Context, r request) (*Download, error) {
-	c.preferReadyNode(ctx)                 // A node that is cut off has only part of the data.
-	r.idempotent = false                   // Each node that received it would record an export.
-	response, err := c.sendRequest(ctx, r) //nolint:bodyclose // The Download owns the body.
+	c.preferReadyNode(ctx)                       // A node that is cut off has only part of the data.
+	r.idempotent, r.accept = false, "*/*"        // Each node that received it would record an export.
+	response, err := c.sendQueuedRequest(ctx, r) //nolint:bodyclose // The Download owns the body.
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ type attempt struct {
 	retryable bool
 	// warning is set if the node has marked its answer, which is then used only if no node gives an unmarked one.
 	warning string
+	// queue is set if the node at baseURL has no free slot for the request.
+	queue *apierror.Queue
 }
 
 func (a *attempt) discardResponse() {
@@ -60,11 +62,16 @@ type attemptSet struct {
 	failures []error
 	// fallback is the best marked answer so far.
 	fallback *attempt
+	// shortestQueue is the refusal with the best position in a node's queue.
+	shortestQueue *attempt
 }
 
 // sendToNodes returns the first conclusive answer of the nodes. It asks each node at most once.
 func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
-	baseURLs := c.addresses()
+	return c.sendToAddresses(ctx, r, c.addresses())
+}
+
+func (c *Client) sendToAddresses(ctx context.Context, r request, baseURLs []string) attempt {
 	attempts := attemptSet{results: make(chan *attempt, len(baseURLs)), running: map[*attempt]context.CancelCauseFunc{}}
 	defer attempts.abandonAll()
 	var answer *attempt
@@ -97,6 +104,8 @@ func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
 		return *answer
 	case ctx.Err() != nil:
 		return attempt{err: attempts.failures[0]}
+	case attempts.shortestQueue != nil:
+		return *attempts.shortestQueue
 	}
 	return attempt{err: errors.Join(attempts.failures...)}
 }
@@ -160,6 +169,9 @@ func (s *attemptSet) addResult(result *attempt, isIdempotent bool) *attempt {
 	switch {
 	case result.retryable:
 		s.failures = append(s.failures, result.err)
+		if result.queue != nil && (s.shortestQueue == nil || result.queue.Position < s.shortestQueue.queue.Position) {
+			s.shortestQueue = result
+		}
 	case result.warning == "" || !isIdempotent:
 		return result
 	case s.fallback == nil || s.fallback.err != nil:

@@ -53,7 +53,7 @@ func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRa
 
 // Replay streams the recording of period, from the keyframe at or before its start. If a node fails
 // during its response, another continues it. An error, including a truncated response, is the last
-// value. The caller may keep the frames' payloads.
+// value. The caller may keep the frames' payloads. While every node is busy, it waits for its turn.
 //
 // It yields video and positions, and extraTracks merged with them by capture time, each with its gaps.
 // Low-rate video comes only for the gaps with the reason "low_rate".
@@ -63,7 +63,7 @@ func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange, 
 	return func(yield func(ReplayItem, error) bool) {
 		var progress replayProgress
 		for resumeCount := 0; ; resumeCount++ {
-			response, err := c.sendRequest(ctx, request) //nolint:bodyclose // readReplayItems closes it.
+			response, err := c.sendQueuedRequest(ctx, request) //nolint:bodyclose // readReplayItems closes it.
 			if err != nil {
 				yield(ReplayItem{}, err)
 				return

@@ -160,7 +160,8 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelCauseFunc
 	}
 	if apiError != nil {
 		// A download that a node refuses has no effect.
-		return attempt{err: apiError, warning: warning, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
+		isRetryable := (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable
+		return attempt{err: apiError, warning: warning, queue: apiError.Queue, retryable: isRetryable}
 	}
 	if !r.idempotent && r.method == http.MethodDelete {
 		warning = "" // A quorum has committed the deletion. A node that has removed itself marks its answer.

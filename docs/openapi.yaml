@@ -2613,6 +2613,8 @@ components:
           $ref: "#/components/schemas/Deletion"
         message:
           type: string
+        queue:
+          $ref: "#/components/schemas/Queue"
         rows:
           items:
             $ref: "#/components/schemas/RowError"
@@ -3746,6 +3748,16 @@ components:
           type: string
         whip:
           type: string
+      type: object
+    Queue:
+      properties:
+        position:
+          type: integer
+        queued_at:
+          type: integer
+      required:
+        - position
+        - queued_at
       type: object
     ReissueRequest:
       properties:

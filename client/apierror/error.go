@@ -34,6 +34,16 @@ type Error struct {
 	Deletion *Deletion `json:"deletion,omitempty"`
 	// Superseded is set if a change was refused only because its object was changed after the request's revision.
 	Superseded bool `json:"superseded,omitempty"`
+	// Queue is set if a replay or an export has waited for its turn as long as it asked to.
+	Queue *Queue `json:"queue,omitempty"`
+}
+
+// Queue is the state of a request in a node's queue.
+type Queue struct {
+	// Position is 1 for the request that is served next.
+	Position int `json:"position"`
+	// QueuedAt keeps that position if the request is repeated with it.
+	QueuedAt int64 `json:"queued_at"`
 }
 
 // Deletion estimates the stored footage that a change makes expire earlier, and within the time that Message states.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,6 +111,12 @@ func (p profile) newClient() (*client.Client, error) {
 	config.OnWarning = func(message string) {
 		if _, isPrinted := printedWarnings.LoadOrStore(message, nil); !isPrinted {
 			fmt.Fprintf(os.Stderr, "Warning: %s.\n", message)
+		}
+	}
+	var printedPosition atomic.Int64
+	config.OnQueued = func(position int) {
+		if printedPosition.Swap(int64(position)) != int64(position) {
+			fmt.Fprintf(os.Stderr, "The nodes are busy. This request is number %d in the queue.\n", position)
 		}
 	}
 	return client.New(config)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/fieldcam/internal/admission"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/api/whep"
 	"example.com/fieldcam/internal/audit"
@@ -67,11 +68,13 @@ type Config struct {
 	Modems    *modemhistory.History
 	Ownership Ownership
 	Recording *recording.Service
-	Upload    *upload.Service
-	Directory *directory.Directory
-	Gateways  *registry.Service
-	Monitor   *health.Monitor
-	Live      LiveHandler
+	// ReplayQueue and ExportQueue divide the node's memory for each among the users.
+	ReplayQueue, ExportQueue *admission.Queue
+	Upload                   *upload.Service
+	Directory                *directory.Directory
+	Gateways                 *registry.Service
+	Monitor                  *health.Monitor
+	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.
 	WHEP *whep.Server
 	// Console holds the files that are served outside the API's paths.

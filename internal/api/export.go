@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/incident"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/recording/export"
 	"example.com/fieldcam/internal/wait"
 )
@@ -50,12 +51,10 @@ func (s *Server) exportFootage(c *call) error {
 	if err != nil {
 		return err
 	}
-	// A browser shows no error of a download. A slot was free when its link was created, so it waits if it lost that one.
-	slot, err := s.Recording.AcquireExportSlot(c.ctx, c.request.URL.Query().Has(ticketParameter))
-	if err != nil {
+	if err := c.acquireExportSlot(); err != nil {
 		return err
 	}
-	defer slot.Release()
+	defer s.ExportQueue.Release(c.principal.Name)
 	if err := s.addExportEvents(c, &plan); err != nil {
 		return err
 	}
@@ -78,7 +77,7 @@ func (s *Server) exportFootage(c *call) error {
 		err = c.requireAudit()
 	}
 	if err == nil {
-		err = slot.Export(c.ctx, streamWriter{c}, plan.Request)
+		err = s.Recording.Export(recording.WithReader(c.ctx, c.principal.Name), streamWriter{c}, plan.Request)
 	}
 	if err != nil {
 		for _, camera := range plan.cameras {
@@ -112,11 +111,7 @@ func (s *Server) checkExport(c *call) (estimatedBytes int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	slot, err := s.Recording.AcquireExportSlot(c.ctx, false)
-	if err == nil {
-		slot.Release()
-	}
-	return plan.estimatedBytes, err
+	return plan.estimatedBytes, c.reserveExportSlot()
 }
 
 func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {

@@ -59,6 +59,10 @@ func (s *Server) replayFootage(c *call) error {
 	if period, series, err = c.limitReplay(period, series); err != nil {
 		return err
 	}
+	if err := c.acquireSlot(s.ReplayQueue, "replay"); err != nil {
+		return err
+	}
+	defer s.ReplayQueue.Release(c.principal.Name)
 	endViewing, err := c.auditReplay(camera, period)
 	if err != nil {
 		return err
@@ -68,7 +72,8 @@ func (s *Server) replayFootage(c *call) error {
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame, hasFetched := false, false
 	var markers [media.SeriesCount]continuity.Marker
-	for item, err := range recording.WithholdVideo(c.filterReplay(s.Recording.Replay(c.ctx, camera.ID, period, series...)), codecs, period) {
+	items := s.Recording.Replay(recording.WithReader(c.ctx, c.principal.Name), camera.ID, period, series...)
+	for item, err := range recording.WithholdVideo(c.filterReplay(items), codecs, period) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"example.com/fieldcam/internal/admission"
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster"
@@ -60,6 +61,8 @@ func (n *node) buildAPI() error {
 		Modems:             n.buildModemHistory(),
 		Ownership:          n.ownership,
 		Recording:          n.recording,
+		ReplayQueue:        admission.NewQueue("replay", n.budget.replays, replayBytes, n.registry),
+		ExportQueue:        admission.NewQueue("export", n.budget.exports, exportBytes, n.registry),
 		Upload:             n.upload,
 		Directory:          n.directory,
 		Gateways:           gateways,

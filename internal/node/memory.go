@@ -15,6 +15,8 @@ const (
 	unmanagedBytes = 56 * mebibyte
 	// exportBytes is the most memory that one export takes.
 	exportBytes = 25 * mebibyte
+	// replayBytes is the memory of one replay at ordinary frame sizes.
+	replayBytes = 512 << 10
 	// smallPageBytes of the heap keep small pages, which the runtime can return to stay within its limit.
 	smallPageBytes   = 160 * mebibyte
 	maxHugePageBytes = 1536 * mebibyte
@@ -29,7 +31,7 @@ const (
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
 // and fan-out refer to the same payloads, so their shares overlap.
 type memoryBudget struct {
-	heap, mesh, inbox, reorder, replication, store, fanout, viewers, exports, archive, tunnels int64
+	heap, mesh, inbox, reorder, replication, store, fanout, viewers, replays, exports, archive, tunnels int64
 }
 
 func divideMemory(settings config.Node) memoryBudget {
@@ -39,7 +41,7 @@ func divideMemory(settings config.Node) memoryBudget {
 	budget := memoryBudget{
 		heap: heap, mesh: total / 16, inbox: total / 12, reorder: total / 12,
 		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8, archive: total / 8,
-		tunnels: total / 8,
+		replays: total / 8, tunnels: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {
 		budget.reorder = int64(settings.Ingest.ReorderBudgetMiB * mebibyte)

@@ -70,7 +70,6 @@ func (n *node) buildRecording() (err error) {
 		ReadUptime:           readUptime,
 		RepairDelay:          n.settings.Storage.RepairDelay,
 		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
-		MaxExports:           max(1, n.budget.exports/exportBytes),
 		Logger:               n.logger,
 		Registerer:           n.registry,
 	})

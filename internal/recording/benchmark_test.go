@@ -54,7 +54,7 @@ func BenchmarkExportHour(b *testing.B) {
 			_, _ = baseline.Write(nil)
 			for b.Loop() {
 				output.writtenBytes = 0
-				require.NoError(b, ExportSlot{c.nodes[0].Service}.Export(b.Context(), &output, export.Request{
+				require.NoError(b, c.nodes[0].Export(b.Context(), &output, export.Request{
 					Cameras: []export.Camera{{ID: 1}}, Range: media.TimeRange{Start: start, End: start.Add(length)},
 				}))
 			}

@@ -56,30 +56,12 @@ func (s *Service) EstimateExportSize(ctx context.Context, request export.Request
 	return size, nil
 }
 
-// ExportSlot is the right to run one of a node's Config.MaxExports exports.
-type ExportSlot struct{ service *Service }
-
-// AcquireExportSlot returns ErrBusy if no slot is free, unless shouldWait is set. The caller releases the slot.
-func (s *Service) AcquireExportSlot(ctx context.Context, shouldWait bool) (ExportSlot, error) {
-	if shouldWait {
-		return ExportSlot{s}, s.exportSlots.Acquire(ctx, 1)
-	}
-	if !s.exportSlots.TryAcquire(1) {
-		return ExportSlot{}, fmt.Errorf("%w: this node runs its limit of %d exports; try again when one has finished", footage.ErrBusy, s.config.MaxExports)
-	}
-	return ExportSlot{s}, nil
-}
-
-// Release frees the slot.
-func (slot ExportSlot) Release() { slot.service.exportSlots.Release(1) }
-
 // Export streams a signed archive of the requested footage to w. It returns ErrInvalidArgument before it
 // writes anything. After any other error the archive is incomplete.
-func (slot ExportSlot) Export(ctx context.Context, w io.Writer, request export.Request) error {
+func (s *Service) Export(ctx context.Context, w io.Writer, request export.Request) error {
 	if err := validateExport(request); err != nil {
 		return err
 	}
-	s := slot.service
 	readTrack := func(camera media.CameraID, track media.Track, times media.TimeRange, addGap func(export.Gap)) iter.Seq2[media.Frame, error] {
 		return func(yield func(media.Frame, error) bool) {
 			r := replay{service: s, camera: camera, priority: store.PriorityExport, isOptional: track != media.TrackVideo}

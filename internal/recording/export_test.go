@@ -25,7 +25,7 @@ func addParameterSets(frames []media.Frame) []media.Frame {
 }
 
 func TestExportOfSeveralCamerasVerifies(t *testing.T) {
-	c := startCluster(t, 3, Config{MaxExports: 1})
+	c := startCluster(t, 3, Config{})
 	first, second := storetest.NewStream(1), storetest.NewStream(2)
 	c.storeFrames(addParameterSets(first.Frames(0, 100)), 0, 1)
 	c.storeFrames(addParameterSets(slices.Concat(second.Frames(0, 30), second.Frames(60, 100))), 1, 2)
@@ -35,12 +35,8 @@ func TestExportOfSeveralCamerasVerifies(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 
-	slot, err := service.AcquireExportSlot(t.Context(), false)
-	require.NoError(t, err)
-	_, err = service.AcquireExportSlot(t.Context(), false)
-	require.ErrorIs(t, err, footage.ErrBusy)
-	require.ErrorIs(t, slot.Export(t.Context(), file, export.Request{Range: request.Range}), footage.ErrInvalidArgument)
-	require.NoError(t, slot.Export(t.Context(), file, request))
+	require.ErrorIs(t, service.Export(t.Context(), file, export.Request{Range: request.Range}), footage.ErrInvalidArgument)
+	require.NoError(t, service.Export(t.Context(), file, request))
 
 	manifest, err := export.Verify(file.Name(), service.ExportPublicKey())
 	require.NoError(t, err)

@@ -31,6 +31,7 @@ type readRequest struct {
 	Sequences media.SequenceRange
 	EndTime   media.Timestamp
 	Priority  store.Priority
+	Reader    readerID
 	// FromArchive is only sent to a node that has answered for the archive.
 	FromArchive bool
 }
@@ -77,7 +78,7 @@ func (s *Service) paceRead(ctx context.Context, request *readRequest, byteCount 
 	if request.isShort() {
 		return nil
 	}
-	return s.pacer.waitForBytes(ctx, byteCount)
+	return s.pacer.waitForBytes(ctx, request.Reader, byteCount)
 }
 
 // readFromHolder calls visit for the first frameCount requested frames until it returns false, and
@@ -89,6 +90,7 @@ func (s *Service) readFromHolder(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sent := *request
+	sent.Reader = getReaderID(ctx)
 	sent.Sequences.End = sent.Sequences.Start + media.Sequence(frameCount)
 	if err := s.paceRead(ctx, &sent, streamCost); err != nil {
 		return err

@@ -2,6 +2,8 @@ package recording
 
 import (
 	"context"
+	"hash/crc32"
+	"math"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -26,23 +28,50 @@ const (
 	streamCost      = 128 << 10
 )
 
+// readerID is a hash of a user's name. Users with the same hash share one part of the rate.
+type readerID uint8
+
+type readerKey struct{}
+
+// WithReader names the user for whom the replays and exports of the returned context read.
+func WithReader(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, readerKey{}, readerID(crc32.ChecksumIEEE([]byte(name))))
+}
+
+func getReaderID(ctx context.Context) readerID {
+	id, _ := ctx.Value(readerKey{}).(readerID)
+	return id
+}
+
 // readPacer gives replays and exports the CPU that live video leaves. Go has no priorities among goroutines,
 // so it limits their byte rate: the rate rises while it is used up, and halves when goroutines wait for a CPU.
 type readPacer struct {
 	limiter *rate.Limiter
 	hasRead chan struct{}
+	// readerLocks admit one stream of each reader to limiter, so that many streams get no more than one.
+	readerLocks [math.MaxUint8 + 1]chan struct{}
 }
 
-func newReadPacer() readPacer {
-	return readPacer{rate.NewLimiter(idleReadRate, readBurstBytes), make(chan struct{}, 1)}
+func newReadPacer() *readPacer {
+	p := &readPacer{limiter: rate.NewLimiter(idleReadRate, readBurstBytes), hasRead: make(chan struct{}, 1)}
+	for id := range p.readerLocks {
+		p.readerLocks[id] = make(chan struct{}, 1)
+	}
+	return p
 }
 
-func (p readPacer) waitForBytes(ctx context.Context, byteCount int) error {
+func (p *readPacer) waitForBytes(ctx context.Context, reader readerID, byteCount int) error {
 	wait.Notify(p.hasRead)
+	select {
+	case p.readerLocks[reader] <- struct{}{}:
+		defer func() { <-p.readerLocks[reader] }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 	return p.limiter.WaitN(ctx, min(byteCount, readBurstBytes))
 }
 
-func (p readPacer) run(ctx context.Context) {
+func (p *readPacer) run(ctx context.Context) {
 	for start := time.Now(); wait.Sleep(ctx, pacerProbeInterval) == nil; start = time.Now() {
 		p.adjustRate(time.Now(), time.Since(start)-pacerProbeInterval)
 		select {
@@ -53,7 +82,7 @@ func (p readPacer) run(ctx context.Context) {
 	}
 }
 
-func (p readPacer) adjustRate(now time.Time, schedulingDelay time.Duration) {
+func (p *readPacer) adjustRate(now time.Time, schedulingDelay time.Duration) {
 	switch limit := p.limiter.Limit(); {
 	case schedulingDelay > maxSchedulingDelay:
 		p.limiter.SetLimitAt(now, max(limit/2, minReadRate))

@@ -21,8 +21,6 @@ const (
 	// The pause before each retry doubles from firstRetryPause, and lets a holder remove a corrupt extent.
 	maxReadRetries  = 6
 	firstRetryPause = 50 * time.Millisecond
-	// replaySlotTimeout is how long a replay waits for one of Config.MaxReplays to end.
-	replaySlotTimeout = 2 * time.Second
 	// A replay first reads startupFrameCount frames. It then waits up to maxStartupWait for other replays
 	// to get theirs, since reading at full speed would take the CPU that they need.
 	startupFrameCount   = 4
@@ -38,17 +36,10 @@ const (
 // own gaps. Beside the main series, low-rate video is read only for the StateLowRate gaps.
 func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
-		defer cancel()
-		if s.pacer.waitForBytes(waitCtx, replayStartCost) != nil {
-			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node has no capacity for another replay", footage.ErrBusy)))
+		if err := s.pacer.waitForBytes(ctx, getReaderID(ctx), replayStartCost); err != nil {
+			yield(Item{}, err)
 			return
 		}
-		if s.replaySlots.Acquire(waitCtx, 1) != nil {
-			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node runs its limit of %d replays", footage.ErrBusy, s.config.MaxReplays)))
-			return
-		}
-		defer s.replaySlots.Release(1)
 		r := replay{service: s, camera: camera, priority: store.PriorityReplay}
 		r.readSeries(ctx, times, series...)(yield)
 	}

@@ -11,7 +11,7 @@ import (
 	"example.com/fieldcam/internal/recording/footage"
 )
 
-// readSeries is Replay without admission control.
+// readSeries is Replay without the charge for its start.
 func (r *replay) readSeries(ctx context.Context, times media.TimeRange, requested ...media.Series) iter.Seq2[Item, error] {
 	s, camera := r.service, r.camera
 	return func(yield func(Item, error) bool) {

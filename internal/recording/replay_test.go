@@ -81,23 +81,6 @@ func TestBacklogReportSeparatesNeverCapturedFromNotUploaded(t *testing.T) {
 	require.Equal(t, []footage.State{footage.StateUnknown, footage.StateNotUploaded, footage.StateNeverCaptured, footage.StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
 }
 
-func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, Config{MaxReplays: 1})
-	times := storetest.NewStream(1).Times(0, 10)
-	var errs []error
-	for _, err := range c.nodes[0].Replay(t.Context(), 1, times) {
-		require.NoError(t, err)
-		for _, err := range c.nodes[0].Replay(t.Context(), 1, times) {
-			errs = append(errs, err)
-		}
-	}
-	require.Len(t, errs, 1)
-	require.ErrorIs(t, errs[0], footage.ErrBusy)
-	_, gaps := c.collectReplay(0, times)
-	require.Len(t, gaps, 1)
-}
-
 func TestReplayContinuesWhenItsHolderStops(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, Config{})

@@ -24,7 +24,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
@@ -38,10 +37,7 @@ import (
 )
 
 // Defaults for the zero values of Config.
-const (
-	DefaultMaxReplays = 200
-	DefaultMaxExports = 4
-)
+const ()
 
 // Config configures a Service. Store, Mesh, Control, ExportKey, FindCamera and Archive are required.
 type Config struct {
@@ -75,12 +71,7 @@ type Config struct {
 	InventoryInterval time.Duration
 	// RetentionInterval is the time between two searches for expired footage.
 	RetentionInterval time.Duration
-	// MaxReplays limits the concurrent replays of this node. Each takes under 1 MiB at ordinary frame
-	// sizes, most of it on the holder.
-	MaxReplays int64
-	// MaxExports limits the concurrent exports of this node. Each takes up to about 25 MiB.
-	MaxExports int64
-	Archive    driver.Settings
+	Archive           driver.Settings
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -98,14 +89,12 @@ type Service struct {
 	*repairService
 	*driver.Driver
 
-	config      Config
-	self        mesh.NodeID
-	nodes       *control.NodeTable
-	peers       *peercall.Caller
-	endpoints   endpoints
-	replaySlots *semaphore.Weighted
-	exportSlots *semaphore.Weighted
-	pacer       readPacer
+	config    Config
+	self      mesh.NodeID
+	nodes     *control.NodeTable
+	peers     *peercall.Caller
+	endpoints endpoints
+	pacer     *readPacer
 	// startingReplays counts the replays that have not yet read their first frames.
 	startingReplays             atomic.Int64
 	replayedBytes, holderErrors prometheus.Counter
@@ -118,8 +107,6 @@ func New(config Config) (*Service, error) {
 		return nil, errors.New("create recording service: Store, Mesh, Control, ExportKey, FindCamera and Archive are required")
 	}
 	config.RetentionInterval = cmp.Or(config.RetentionInterval, retention.DefaultInterval)
-	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
-	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.GetBacklog == nil {
 		config.GetBacklog = func(context.Context, media.CameraID) footage.Backlog { return footage.Backlog{} }
@@ -142,12 +129,10 @@ func New(config Config) (*Service, error) {
 		}
 	}
 	s := &Service{
-		config:      config,
-		self:        config.Mesh.Self().Node,
-		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
-		pacer:       newReadPacer(),
-		replaySlots: semaphore.NewWeighted(config.MaxReplays),
-		exportSlots: semaphore.NewWeighted(config.MaxExports),
+		config: config,
+		self:   config.Mesh.Self().Node,
+		nodes:  control.NewNodeTable(config.Control, config.Logger, nil),
+		pacer:  newReadPacer(),
 	}
 	factory := promauto.With(config.Registerer)
 	s.replayedBytes = factory.NewCounter(prometheus.CounterOpts{

@@ -31,7 +31,7 @@ func (c *testCluster) exportCamera(index int, times media.TimeRange) export.Came
 	file, err := os.Create(filepath.Join(c.t.TempDir(), "export.zip"))
 	require.NoError(c.t, err)
 	defer file.Close()
-	require.NoError(c.t, ExportSlot{c.nodes[index].Service}.Export(c.t.Context(), file, export.Request{Cameras: []export.Camera{{ID: 1}}, Range: times}))
+	require.NoError(c.t, c.nodes[index].Export(c.t.Context(), file, export.Request{Cameras: []export.Camera{{ID: 1}}, Range: times}))
 	manifest, err := export.Verify(file.Name(), nil)
 	require.NoError(c.t, err)
 	return manifest.Cameras[0]

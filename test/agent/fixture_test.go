@@ -213,12 +213,7 @@ func runConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
 	goroutines.Wait()
 }
 
-// exportMutex keeps concurrent subtests within a node's limit of simultaneous exports.
-var exportMutex sync.Mutex
-
 func (c *camera) downloadExport() []byte {
-	exportMutex.Lock()
-	defer exportMutex.Unlock()
 	download, err := c.api.Export(c.t.Context(), client.ExportRequest{Cameras: []client.CameraID{c.id}, Period: c.period})
 	require.NoError(c.t, err)
 	defer download.Close()

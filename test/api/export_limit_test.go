@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
-func TestExportAtANodesLimitMovesOnAndIsAuditedTruly(t *testing.T) {
+func TestExportAtANodesLimitMovesOnOrWaitsAndIsAuditedTruly(t *testing.T) {
 	t.Parallel()
 	const slotCount = 2
 	f := newFixture(t, localcluster.Options{MemoryMiB: 512})
@@ -41,26 +42,44 @@ func TestExportAtANodesLimitMovesOnAndIsAuditedTruly(t *testing.T) {
 		unread = append(unread, response.Body)
 	}
 
-	for _, line := range []string{"GET " + path, `POST /api/v1/download-links {"path":"` + path + `"}`} {
-		response := f.sendRequest(t, config.Token, line)
-		assert.Equal(t, http.StatusServiceUnavailable, response.status, line)
-		assert.Contains(t, fmt.Sprintf("%.200s", response.body), "limit of 2 exports", line)
-	}
 	config.Addresses = []string{f.Nodes()[0].BaseURL, f.Nodes()[1].BaseURL}
 	apiClient, err := client.New(config)
 	require.NoError(t, err)
 	defer apiClient.Close()
-	download, err := apiClient.Export(t.Context(), client.ExportRequest{Cameras: []client.CameraID{camera.ID}, Period: period})
+	readExport := func(apiClient *client.Client) error {
+		download, err := apiClient.Export(t.Context(), client.ExportRequest{Cameras: []client.CameraID{camera.ID}, Period: period})
+		if err != nil {
+			return err
+		}
+		defer download.Close()
+		_, err = io.Copy(io.Discard, download)
+		return err
+	}
+	require.NoError(t, readExport(apiClient))
+
+	// With no other node to ask, a client waits and learns its position. A plain request waits too.
+	positions, results := make(chan int, 100), make(chan error, 2)
+	config.Addresses, config.OnQueued = config.Addresses[:1], func(position int) { positions <- position }
+	queuedClient, err := client.New(config)
 	require.NoError(t, err)
-	defer download.Close()
-	_, err = io.Copy(io.Discard, download)
-	require.NoError(t, err)
+	defer queuedClient.Close()
+	go func() { results <- readExport(queuedClient) }()
+	require.Equal(t, 1, <-positions)
+	require.Equal(t, 1, <-positions)
+	go func() {
+		response := f.sendRequest(t, config.Token, "GET "+path)
+		assert.Equal(t, http.StatusOK, response.status)
+		results <- nil
+	}()
+	require.Equal(t, 1, <-positions, "a later request does not pass it")
+	require.Empty(t, results)
 
 	for _, body := range unread {
 		require.NoError(t, body.Close())
 	}
+	require.NoError(t, errors.Join(<-results, <-results))
 	waitUntil(t, "the log has the exports that started, and those that failed", func() bool {
-		return countEvents("footage.export") == slotCount+1 && countEvents("footage.export_fail") == slotCount
+		return countEvents("footage.export") == slotCount+3 && countEvents("footage.export_fail") == slotCount
 	})
 	assert.Zero(t, countEvents("request.fail"))
 }

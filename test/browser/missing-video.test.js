@@ -44,13 +44,22 @@ test("the export form moves on from a busy node, and warns of a period without v
   await page.getByText("Unit 214 has no video in this period").waitFor();
 
   const pageOrigin = new URL(page.url()).origin;
-  const refuse = (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "this node runs its limit of 2 exports" } });
+  const refuse = (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "this node is starting" } });
   await page.route("**/download-links", refuse);
   await page.getByRole("button", { name: "Download anyway" }).click();
-  await page.getByText("limit of 2 exports").waitFor();
+  await page.getByText("this node is starting").waitFor();
   await page.unroute("**/download-links");
+  const acceptHeaders = [];
+  const reportPosition = (route) => {
+    acceptHeaders.push(route.request().headers().accept);
+    return route.fulfill({ status: 503, json: { code: "unavailable", message: "busy", queue: { position: 3, queued_at: 1234 } } });
+  };
+  await page.route("**/download-links", reportPosition);
   await page.route(`${pageOrigin}/api/v1/download-links`, refuse);
-  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download anyway" }).click()]);
+  await page.getByRole("button", { name: "Download anyway" }).click();
+  await page.getByText("This one is number 3 in the queue").waitFor();
+  await waitUntil("the request is repeated with its position", () => acceptHeaders.some((header) => header.includes("wait=2; queued_at=1234")));
+  const [download] = await Promise.all([page.waitForEvent("download"), page.unroute("**/download-links", reportPosition)]);
   assert.notEqual(new URL(download.url()).origin, pageOrigin);
   assert.equal(await download.failure(), null);
   await page.getByRole("button", { name: "Export" }).click();

@@ -23,6 +23,7 @@ export function openExportDialog(cameras, initialRange) {
   const caseNumber = createElement("input", { autocomplete: "off" });
   const errorText = createElement("p", { className: "error", role: "alert" });
   const missingList = createElement("div", { className: "missing-video", role: "status", hidden: true });
+  const queueText = createElement("p", { role: "status", hidden: true });
   const submitButton = createElement("button", { className: "primary" }, "Download");
   const waitButton = createElement("button", { hidden: true }, "Fetch and download");
   const form = createElement("form", { className: "stack" },
@@ -35,12 +36,12 @@ export function openExportDialog(cameras, initialRange) {
     createElement("label", {}, "Case number (optional)", caseNumber),
     createElement("label", { className: "inline" }, includeAudio, "Include sound"),
     createHandoverHelp(),
-    missingList, errorText,
+    missingList, queueText, errorText,
     createElement("div", { className: "actions" }, createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), submitButton, waitButton));
   /** @type {HTMLDialogElement} */
   const dialog = openDialog("Export video", form);
 
-  /** Ends the wait for footage, whose period or cameras may no longer be those of the form. The requests stay open. */
+  /** Ends the wait for footage or a turn, whose period or cameras may no longer be those of the form. Footage requests stay open. */
   let waiting = new AbortController();
   dialog.addEventListener("close", () => waiting.abort());
 
@@ -85,7 +86,13 @@ export function openExportDialog(cameras, initialRange) {
     if (caseNumber.value.trim()) query.set("case_number", caseNumber.value.trim());
     if (waits) await fetchMissingVideo(cameraIds, range);
     if (!await confirmMissingVideo(cameraIds, range) || !dialog.open) return;
-    await downloadExport(query);
+    const { signal } = waiting = new AbortController();
+    const onQueued = (/** @type {number} */ position) => {
+      queueText.textContent = `The servers are busy with other exports. This one is number ${position} in the queue, and starts by itself while this window is open.`;
+      queueText.hidden = false;
+    };
+    const estimatedBytes = await startDownload(`/export?${query}`, { signal, onQueued }).finally(() => (queueText.hidden = true));
+    showToast(`Downloading about ${formatBytes(estimatedBytes)}. Your browser's download list shows the progress.`);
     dialog.close();
   };
   form.onsubmit = async (event) => {
@@ -106,10 +113,4 @@ function createHandoverHelp() {
     createElement("details", { ontoggle }, createElement("summary", {}, "How a recipient verifies it"),
       createElement("p", {}, "Give them ", createElement("a", { href: "/fieldcam-verify.html", download: "" }, "the verification page"),
         " and this key fingerprint, separately from the ZIP file:"), fingerprint));
-}
-
-/** @param {URLSearchParams} query */
-async function downloadExport(query) {
-  const estimatedBytes = await startDownload(`/export?${query}`);
-  showToast(`Downloading about ${formatBytes(estimatedBytes)}. Your browser's download list shows the progress.`);
 }

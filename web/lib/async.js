@@ -38,7 +38,7 @@ export function raceAddresses(addresses, attempt, { delayMs, timeoutMs, getPenal
     let delayTimer = 0;
     /** @type {{address: string, result: T} | undefined} */
     let best;
-    /** @type {unknown} */
+    /** @type {Error & {queue?: object} | undefined} */
     let responseError;
     const resolveBest = () => {
       if (!best) return;
@@ -63,7 +63,8 @@ export function raceAddresses(addresses, attempt, { delayMs, timeoutMs, getPenal
         const result = await attempt(address, controller.signal);
         if (!best || getPenalty(result) < getPenalty(best.result)) best = { address, result };
       } catch (error) {
-        if (error instanceof Error && "status" in error && error.status) responseError = error;
+        // A position in one node's queue counts for more than another node's failure.
+        if (error instanceof Error && "status" in error && error.status && !responseError?.queue) responseError = error;
         if (pendingCount === 1 && !best) reject(responseError ?? error);
       }
       clearTimeout(timeoutTimer);

@@ -37,7 +37,8 @@ for (const type of ["storage", "pageshow"]) {
 export class RequestError extends Error {
   /**
    * @param {number} status
-   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[], deletion?: object, superseded?: boolean}} body
+   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[], deletion?: object, superseded?: boolean,
+   *   queue?: {position: number, queued_at: number}}} body
    */
   constructor(status, body) {
     super(body.message ?? `The server answered with HTTP status ${status}.`);
@@ -48,6 +49,8 @@ export class RequestError extends Error {
     this.deletion = body.deletion;
     /** Set if a change was refused only because its object was changed after the request's revision. */
     this.isSuperseded = body.superseded === true;
+    /** Set if a replay or an export has not had its turn yet. */
+    this.queue = body.queue;
   }
 }
 
@@ -143,13 +146,13 @@ function getMarkPenalty(response) {
  * @param {string} path The part after /api/v1, with any query.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {AbortSignal} [signal]
- * @param {{isIdempotent?: boolean, accept?: string, seeksQuorum?: boolean, baseRevision?: string}} [options] accept applies to GET. Unless
+ * @param {{isIdempotent?: boolean, accept?: string, seeksQuorum?: boolean, baseRevision?: string}} [options] Unless
  *   seeksQuorum is true, a successful answer is used even if it is marked. A change fails if its object was changed after baseRevision.
  * @returns {Promise<Response>}
  */
 export async function sendRequest(method, path, body, signal, options = {}) {
   const isRead = method === "GET";
-  const { isIdempotent = isRead, accept = "*/*", seeksQuorum = !isRead || !isAlertStreamMarked, baseRevision } = options;
+  const { isIdempotent = isRead, accept = isRead ? "*/*" : "application/json", seeksQuorum = !isRead || !isAlertStreamMarked, baseRevision } = options;
   if (!isRead && !isIdempotent) await selectNode(signal);
   const sentToken = token;
   const encodedBody = body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" });
@@ -157,7 +160,7 @@ export async function sendRequest(method, path, body, signal, options = {}) {
   // A change names the last known revision, so that a node that reads it late undoes no later change.
   for (let attemptCount = 1, sentRevision = baseRevision ?? revision; ; attemptCount++) {
     const sentAt = readClock();
-    const headers = { Accept: isRead ? accept : `application/json; revision=${sentRevision}`, ...sentToken && { Authorization: `Bearer ${sentToken}` } };
+    const headers = { Accept: isRead ? accept : `${accept}; revision=${sentRevision}`, ...sentToken && { Authorization: `Bearer ${sentToken}` } };
     const { address, result: response } = await raceAddresses(
       isIdempotent ? addresses : addresses.slice(0, 1),
       (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path,

@@ -95,7 +95,8 @@ export class ReplayReader {
 
   /** @param {import("../lib/time-range.js").TimeRange} range */
   async #readRange(range) {
-    const gaps = await readReplay(this.#target, range);
+    const onQueued = (/** @type {number} */ position) => (this.errorMessage = `The servers are busy. This replay is number ${position} in the queue.`);
+    const gaps = await readReplay({ ...this.#target, onQueued }, range);
     const before = this.#gaps.map((gap) => ({ ...gap, end: Math.min(gap.end, range.start) }));
     const after = this.#gaps.map((gap) => ({ ...gap, start: Math.max(gap.start, range.end) }));
     this.#gaps = [...before, ...gaps, ...after].filter((gap) => gap.start < gap.end);

@@ -1,4 +1,5 @@
-import { getAddresses, selectNode, sendRequest } from "../lib/request.js";
+import { sendQueuedRequest } from "../lib/queued-request.js";
+import { getAddresses, selectNode } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
 import { DECODABLE_CODECS } from "../player/codecs.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
@@ -12,6 +13,7 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
  * @property {string[]} [codecs] The video codecs to accept, if fewer than DECODABLE_CODECS.
  * @property {TimeRange} [period] Nothing outside it is requested.
  * @property {AbortSignal} [signal]
+ * @property {(position: number) => void} [onQueued] Called while the request waits for its turn.
  * @property {(frames: import("./records.js").Frame[]) => void} onFrames
  */
 
@@ -31,10 +33,11 @@ export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toStri
  * @param {URLSearchParams} query
  * @param {AbortSignal} [signal]
  * @param {string[]} [codecs]
+ * @param {(position: number) => void} [onQueued]
  */
-export function requestReplay(cameraId, query, signal, codecs = DECODABLE_CODECS) {
+export function requestReplay(cameraId, query, signal, codecs = DECODABLE_CODECS, onQueued = undefined) {
   const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}; codecs=${codecs.join("+")}`; // Quotes would need a CORS preflight.
-  return sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal, { accept });
+  return sendQueuedRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, { accept, signal, onQueued });
 }
 
 /**
@@ -62,7 +65,7 @@ export async function readReplay(target, range) {
  * @param {TimeRange} range
  * @param {boolean} [isLowRateOnly]
  */
-async function readResponse({ cameraId, hasAudio, codecs, period, signal: targetSignal, onFrames }, range, isLowRateOnly) {
+async function readResponse({ cameraId, hasAudio, codecs, period, signal: targetSignal, onQueued, onFrames }, range, isLowRateOnly) {
   if (period && (range.end <= period.start || range.start >= period.end)) return { gaps: [] };
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const failover = new AbortController();
@@ -70,7 +73,7 @@ async function readResponse({ cameraId, hasAudio, codecs, period, signal: target
   const query = encodeRange(range);
   if (isLowRateOnly) query.set("track", "low_video");
   else query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
-  const response = await requestReplay(cameraId, query, signal, codecs);
+  const response = await requestReplay(cameraId, query, signal, codecs, onQueued);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const [address] = getAddresses();
   // Slow storage also pauses a response, so it is abandoned only if its node loses a race with the others.

@@ -20,8 +20,6 @@ var (
 	ErrInvalidArgument = errors.New("invalid argument")
 	// ErrNotFound is wrapped when the named legal hold does not exist.
 	ErrNotFound = errors.New("not found")
-	// ErrBusy is wrapped when this node already runs its maximum number of replays or exports.
-	ErrBusy = errors.New("too many concurrent requests")
 	// ErrUnavailable is wrapped when the nodes that a complete answer needs do not respond.
 	ErrUnavailable = errors.New("recordings are unavailable")
 )
