@@ -11,3 +11,11 @@ func (m *Mesh) URL(node NodeID, path string) string { return m.formatURL(node, p
 
 // HasSession reports whether the link to node is open or lingers.
 func (m *Mesh) HasSession(node NodeID) bool { return m.getPeer(node).session.Load() != nil }
+
+// IsQuiet reports whether the link to node skips heartbeats.
+func (m *Mesh) IsQuiet(node NodeID) bool {
+	p := m.getPeer(node)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.quietTickCount > 0
+}

@@ -12,7 +12,7 @@ import (
 
 const heartbeatInterval = 50 * time.Millisecond
 
-// Heartbeat goes over every open link on every tick. Its echo of the latest heartbeat from that
+// Heartbeat goes over every open link on every tick, unless that is quiet. Its echo of the latest heartbeat from that
 // peer completes a round trip.
 type Heartbeat struct {
 	SentAt         media.Instant `cbor:"-"`
@@ -24,10 +24,12 @@ type Heartbeat struct {
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
 	// NeedsLink is set while the sender keeps the link open.
-	NeedsLink bool          `cbor:"-"`
+	NeedsLink bool `cbor:"-"`
+	// UsesLink asks for a heartbeat on every tick.
+	UsesLink  bool          `cbor:"-"`
 	PollDelay time.Duration `cbor:"-"`
 	LatePeers []NodeID      `cbor:"11,keyasint,omitempty"`
-	// StallTime is the sender's stallMeter.recent. It and Load are zero outside the sender's subcluster.
+	// StallTime is the sender's stallMeter.recent. It, Load, SlowPeers and LatePeers are zero outside the sender's subcluster.
 	StallTime time.Duration `cbor:"12,keyasint,omitempty"`
 	Load      Load          `cbor:"13,keyasint,omitzero"`
 }
@@ -82,7 +84,7 @@ func (m *Mesh) runTick() {
 			continue
 		}
 		p.advanceIdleTicks(m.idleTimeoutTicks)
-		if m.config.IsKnownToRun == nil || !m.config.IsKnownToRun(p.node) {
+		if p.skipsTick = p.advanceQuietTicks(); !p.skipsTick && (m.config.IsKnownToRun == nil || !m.config.IsKnownToRun(p.node)) {
 			p.advanceTick()
 		}
 	}
@@ -124,7 +126,9 @@ func (m *Mesh) sendHeartbeats() {
 	m.setHeartbeat(next)
 	m.metrics.reachablePeers.Set(float64(len(reachablePeers)))
 	for _, p := range m.sortedPeers {
-		m.sendHeartbeat(p)
+		if !p.skipsTick {
+			m.sendHeartbeat(p)
+		}
 	}
 }
 
@@ -142,7 +146,7 @@ func (m *Mesh) sendHeartbeat(p *peer) {
 }
 
 func (m *Mesh) setHeartbeat(next Heartbeat) {
-	m.heartbeat, m.outsideHeartbeatBody = next, encodeHeartbeatBody(&next)
+	m.heartbeat, m.outsideHeartbeatBody = next, encodeHeartbeatBody(&Heartbeat{Health: next.Health, Reaches: next.Reaches})
 	next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), m.getLoad()
 	m.localHeartbeatBody = encodeHeartbeatBody(&next)
 }

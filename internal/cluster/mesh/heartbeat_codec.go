@@ -15,9 +15,14 @@ import (
 // A node with viewers has a link to every other, so its heartbeats grow with the cluster. Their costly part is the same for
 // all peers and seldom changes, so it is encoded once for each tick, and decoded only when it differs from the last one.
 //
-//	SentAt | WallOffset | EchoProcess | EchoSentAt | EchoReceivedAt | PollDelay | NeedsLink | the other fields
+//	SentAt | WallOffset | EchoProcess | EchoSentAt | EchoReceivedAt | PollDelay |   flags   | the other fields
 //	  8         8             8            8              8              8           1        CBOR
 const heartbeatHeaderSize = 6*8 + 1
+
+const (
+	flagNeedsLink = 1 << iota
+	flagUsesLink
+)
 
 // encodeHeartbeatBody returns the part that follows the header.
 func encodeHeartbeatBody(h *Heartbeat) []byte {
@@ -31,10 +36,14 @@ func appendHeartbeatHeader(message []byte, h *Heartbeat) []byte {
 	} {
 		message = binary.BigEndian.AppendUint64(message, field)
 	}
+	var flags byte
 	if h.NeedsLink {
-		return append(message, 1)
+		flags |= flagNeedsLink
 	}
-	return append(message, 0)
+	if h.UsesLink {
+		flags |= flagUsesLink
+	}
+	return append(message, flags)
 }
 
 // heartbeatDecoder decodes the heartbeats of one peer. They share their lists.
@@ -58,6 +67,7 @@ func (d *heartbeatDecoder) decodeHeartbeat(message []byte) (Heartbeat, error) {
 	h := d.decoded
 	h.SentAt, h.WallOffset, h.EchoProcess = media.Instant(readField(0)), wallOffset(readField(1)), ProcessID(readField(2))
 	h.EchoSentAt, h.EchoReceivedAt, h.PollDelay = media.Instant(readField(3)), media.Instant(readField(4)), time.Duration(readField(5))
-	h.NeedsLink = message[heartbeatHeaderSize-1] != 0
+	flags := message[heartbeatHeaderSize-1]
+	h.NeedsLink, h.UsesLink = flags&flagNeedsLink != 0, flags&flagUsesLink != 0
 	return h, nil
 }

@@ -135,7 +135,7 @@ func (p *peer) finishSession() (isNeededByPeer bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.detector.reset()
-	p.wentSilent, p.connectingTicks = false, 0
+	p.wentSilent, p.isStale, p.connectingTicks = false, false, 0
 	p.clock.Store(nil)
 	p.report.Store(nil)
 	p.session.Store(nil)

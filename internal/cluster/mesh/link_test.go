@@ -112,6 +112,31 @@ func TestLinkClosesOnceNeitherEndUsesItAndOpensAgain(t *testing.T) {
 	require.NotZero(t, findLink(meshes[1], 3).Disconnects)
 }
 
+func TestUnusedLinkIsQuietUntilEitherEndUsesItOrItsPeerFails(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.NewWithIdleTimeout(t, dividedNodes, time.Hour)
+	first, second := cluster.Meshes[1], cluster.Meshes[2]
+	waitUntilQuiet := func() {
+		require.Eventually(t, func() bool {
+			return first.IsQuiet(3) && second.IsQuiet(2) && findLink(first, 3).Reachable && first.GetNodeState(3).IsReported
+		}, timeout, pollInterval)
+		require.False(t, first.IsQuiet(1), "the link to a voter")
+	}
+	first.OpenLink(3)
+	waitUntilQuiet()
+	require.Eventually(t, func() bool {
+		second.OpenLink(2)
+		return !first.IsQuiet(3) && !second.IsQuiet(2) && !first.GetNodeState(3).IsReported
+	}, timeout, pollInterval)
+	waitUntilQuiet()
+	require.Zero(t, findLink(first, 3).Disconnects)
+
+	cluster.Stop(0)
+	require.Eventually(t, func() bool { return !first.IsReachable(1) && first.IsReachable(3) }, timeout, pollInterval, "with no voter, the link's state counts")
+	cluster.Stop(2)
+	require.Eventually(t, func() bool { return !first.IsReachable(3) && !first.IsQuiet(3) }, timeout, pollInterval)
+}
+
 func TestHeldMessagesForAStoppedNodeCountAsADisconnect(t *testing.T) {
 	cluster := meshtest.NewWithNodes(t, dividedNodes)
 	cluster.Stop(2)

@@ -44,6 +44,8 @@ type peer struct {
 	startupTicks int
 	// reportedOver is the Link over which the peer has been sent this voter's latest nodeReport.
 	reportedOver Link
+	// skipsTick is the last result of advanceQuietTicks.
+	skipsTick bool
 
 	mutex sync.Mutex // Taken after a reader mutex and before a queue's.
 	// role is written by the heartbeat goroutine, which reads it without mutex.
@@ -60,6 +62,11 @@ type peer struct {
 	isNeededByPeer bool
 	// connectingTicks is the time that remains for the first round trip of a session that was opened on demand.
 	connectingTicks int
+	// quietTickCount is zero unless the link is quiet. isStale lasts from then until a round trip at the full rate.
+	quietTickCount int
+	isStale        bool
+	// hasAnnouncedUse is the UsesLink of the last heartbeat to the peer, which expects one on every tick until it learns otherwise.
+	hasAnnouncedUse bool
 }
 
 func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
@@ -113,7 +120,8 @@ func (p *peer) countDisconnect() {
 func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.detector.clock == nil || p.detector.member.Process != process {
+	endsQuiet := received.UsesLink && p.quietTickCount > 0
+	if p.detector.clock == nil || p.detector.member.Process != process || endsQuiet {
 		p.needsEarlyHeartbeat.Store(true)
 	}
 	wasNeededByPeer := p.isNeededByPeer
@@ -125,13 +133,16 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received) && (p.role.isPermanent || wasLate)
 	p.clock.Store(p.detector.clock)
 	p.wentSilent = p.wentSilent && p.detector.silentTicks > 0
-	return hasChanged || wasNeededByPeer != p.isNeededByPeer
+	p.isStale = p.isStale && (p.quietTickCount > 0 || p.detector.silentTicks > 0)
+	return hasChanged || endsQuiet || wasNeededByPeer != p.isNeededByPeer
 }
 
 func (p *peer) fillEcho(next *Heartbeat) (isConnected bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.detector.FillEcho(next)
+	next.UsesLink = p.usesLinkLocked()
+	p.hasAnnouncedUse = next.UsesLink
 	return p.outbound[laneControl] != nil
 }
 
@@ -184,7 +195,7 @@ func (p *peer) getLinkState(isNeeded bool) PeerState {
 		return PeerState{Member: Member{Node: p.node}, IsClosed: true}
 	}
 	state := p.detector.GetState(!slices.Contains(p.outbound[:], nil))
-	state.Disconnects, state.WentSilent = p.disconnects, p.wentSilent
+	state.Disconnects, state.WentSilent, state.isStale = p.disconnects, p.wentSilent, p.isStale
 	if state.Reachable {
 		p.connectingTicks = 0
 	}

@@ -71,6 +71,8 @@ type PeerState struct {
 
 	// slowPeers lists the nodes that the peer reports as slow.
 	slowPeers []NodeID
+	// isStale is set if the link is quiet, or has just stopped being so.
+	isStale bool
 }
 
 // Handler receives a message in the event loop, and must not block. It owns message, except that relayed datagrams

@@ -141,11 +141,15 @@ func (m *Mesh) buildView() *view {
 	for _, p := range m.sortedPeers {
 		link := p.published
 		state, isLocal := FindState(peers, p.node)
+		var reported reportedNode
+		if link.IsClosed || link.IsConnecting || link.isStale {
+			reported = reports.findNode(p.node)
+		}
 		switch {
 		case isLocal:
 			link.Health = state.Health
-		case link.IsClosed || link.IsConnecting:
-			state = reports.findNode(p.node).toState()
+		case link.IsClosed || link.IsConnecting || link.Reachable && reported.Process != 0:
+			state = reported.toState()
 		default:
 			state = PeerState{Member: link.Member, Reachable: link.Reachable, Health: link.Health, IsLate: link.IsLate, WentSilent: link.WentSilent}
 		}
@@ -201,6 +205,6 @@ func (s PeerState) Equals(other PeerState) bool {
 }
 
 func (s PeerState) isIdentical(other PeerState) bool {
-	return s.Equals(other) && s.IsLate == other.IsLate && s.WentSilent == other.WentSilent && s.IsClosed == other.IsClosed &&
+	return s.Equals(other) && s.IsLate == other.IsLate && s.WentSilent == other.WentSilent && s.IsClosed == other.IsClosed && s.isStale == other.isStale &&
 		slices.Equal(s.slowPeers, other.slowPeers) && slices.Equal(s.LatePeers, other.LatePeers)
 }
