@@ -3,6 +3,8 @@ package control
 import (
 	"encoding/json"
 	"fmt"
+
+	fastjson "github.com/segmentio/encoding/json"
 )
 
 // Codec converts between T and its stored form, {"version": Version, "value": T as JSON}.
@@ -26,11 +28,12 @@ func (c Codec[T]) Encode(value T) []byte {
 	return data
 }
 
-// Decode parses the stored form. It refuses any version but the codec's own.
+// Decode parses the stored form. It refuses any version but the codec's own. Every node decodes every commit, and
+// encoding/json takes three times as long.
 func (c Codec[T]) Decode(data []byte) (T, error) {
 	var decoded envelope[T]
 	var zero T
-	err := json.Unmarshal(data, &decoded)
+	err := fastjson.Unmarshal(data, &decoded)
 	if decoded.Version != c.Version && (err == nil || decoded.Version != 0) {
 		return zero, fmt.Errorf("decode %T: format version %d is not the supported version %d", zero, decoded.Version, c.Version)
 	}

@@ -2,7 +2,8 @@ package record
 
 import (
 	"bytes"
-	"encoding/json"
+
+	"github.com/segmentio/encoding/json"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
