@@ -41,7 +41,7 @@ func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[C
 		defer searches.Wait()
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		stream, err := c.openViewStream(ctx, view)
+		stream, err := c.openStream(ctx, func(ctx context.Context, baseURL string) *viewStream { return c.dialView(ctx, baseURL, view) })
 		if err != nil {
 			yield(CameraViewUpdate{}, err)
 			return
@@ -50,7 +50,8 @@ func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[C
 		defer context.AfterFunc(ctx, stream.close)()
 		var isSearching atomic.Bool
 		for {
-			update, err := stream.readUpdate()
+			var update CameraViewUpdate
+			err := stream.readMessage(&update)
 			if err != nil && ctx.Err() != nil {
 				err = context.Cause(ctx)
 			} else if err != nil {
@@ -90,19 +91,22 @@ func (c *Client) preferCompleteNode(ctx context.Context, current string) (isFoun
 	return true
 }
 
-// viewStream is the result of one attempt to open a view's WebSocket.
+// viewStream is the result of one attempt to open the WebSocket of a view or a talk.
 type viewStream struct {
 	baseURL string
 	conn    *websocket.Conn
 	err     error
+	// isRefused says that no other node need be tried.
+	isRefused bool
+	openedAt  time.Time
 
 	message  io.Reader
 	silence  *time.Timer
 	isSilent atomic.Bool
 }
 
-// openViewStream tries the preferred node, and then the others in random order, since consecutive addresses often share a site.
-func (c *Client) openViewStream(ctx context.Context, view CameraView) (*viewStream, error) {
+// openStream tries the preferred node, and then the others in random order, since consecutive addresses often share a site.
+func (c *Client) openStream(ctx context.Context, dial func(ctx context.Context, baseURL string) *viewStream) (*viewStream, error) {
 	baseURLs := slices.Clone(c.addresses())
 	others := baseURLs[1:]
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -120,7 +124,7 @@ func (c *Client) openViewStream(ctx context.Context, view CameraView) (*viewStre
 	for len(baseURLs)+runningCount > 0 {
 		var hedge <-chan time.Time
 		if len(baseURLs) > 0 {
-			go func(baseURL string) { results <- c.dialView(ctx, baseURL, view) }(baseURLs[0])
+			go func(baseURL string) { results <- dial(ctx, baseURL) }(baseURLs[0])
 			baseURLs, runningCount, hedge = baseURLs[1:], runningCount+1, time.After(viewHedgeDelay)
 		}
 		select {
@@ -129,18 +133,20 @@ func (c *Client) openViewStream(ctx context.Context, view CameraView) (*viewStre
 			if runningCount--; stream.err == nil {
 				c.preferAddress(stream.baseURL)
 				return stream, nil
+			} else if stream.isRefused {
+				return nil, stream.err
 			}
-			failures = append(failures, fmt.Errorf("follow cameras on %s: %w", stream.baseURL, stream.err))
+			failures = append(failures, fmt.Errorf("connect to %s: %w", stream.baseURL, stream.err))
 		}
 	}
 	return nil, errors.Join(failures...)
 }
 
-func (c *Client) dialView(ctx context.Context, baseURL string, view CameraView) *viewStream {
-	conn, response, err := websocket.Dial(ctx, baseURL+cameraViewPath, &websocket.DialOptions{
+func (c *Client) dialStream(ctx context.Context, baseURL, path, protocol string) *viewStream {
+	conn, response, err := websocket.Dial(ctx, baseURL+path, &websocket.DialOptions{
 		HTTPClient:   c.httpClient,
 		HTTPHeader:   http.Header{"Authorization": {"Bearer " + c.config.Token}},
-		Subprotocols: []string{CameraViewProtocol},
+		Subprotocols: []string{protocol},
 	})
 	if err != nil {
 		if response != nil && response.StatusCode >= http.StatusBadRequest {
@@ -149,9 +155,15 @@ func (c *Client) dialView(ctx context.Context, baseURL string, view CameraView) 
 		return &viewStream{baseURL: baseURL, err: err}
 	}
 	conn.SetReadLimit(maxViewUpdateSize)
-	stream := &viewStream{baseURL: baseURL, conn: conn, err: wsjson.Write(ctx, conn, view)}
-	if stream.err != nil {
-		stream.close()
+	return &viewStream{baseURL: baseURL, conn: conn, openedAt: time.Now()}
+}
+
+func (c *Client) dialView(ctx context.Context, baseURL string, view CameraView) *viewStream {
+	stream := c.dialStream(ctx, baseURL, cameraViewPath, CameraViewProtocol)
+	if stream.err == nil {
+		if stream.err = wsjson.Write(ctx, stream.conn, view); stream.err != nil {
+			stream.close()
+		}
 	}
 	return stream
 }
@@ -164,7 +176,7 @@ func (s *viewStream) Read(buffer []byte) (int, error) {
 	return s.message.Read(buffer)
 }
 
-func (s *viewStream) readUpdate() (update CameraViewUpdate, err error) {
+func (s *viewStream) readMessage(message any) (err error) {
 	s.silence = time.AfterFunc(viewSilenceTimeout, func() {
 		s.isSilent.Store(true)
 		s.close()
@@ -175,10 +187,9 @@ func (s *viewStream) readUpdate() (update CameraViewUpdate, err error) {
 	}
 	s.silence.Stop()
 	if s.isSilent.Load() {
-		return update, fmt.Errorf("no update for %v", viewSilenceTimeout)
+		return fmt.Errorf("no update for %v", viewSilenceTimeout)
 	} else if err != nil {
-		return update, err
+		return err
 	}
-	err = json.Unmarshal(text, &update)
-	return update, err
+	return json.Unmarshal(text, message)
 }

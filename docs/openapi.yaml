@@ -524,6 +524,17 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Change a gateway camera's URL, position or source delay.
       x-role: administrator
+  /api/v1/cameras/{id}/talk:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "101":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Talk to a unit, in Opus over a WebSocket. See docs/talk.md.
+      x-role: dispatcher
   /api/v1/cameras/{id}/timeline:
     get:
       parameters:
@@ -2487,6 +2498,7 @@ components:
             - low_video
             - audio
             - event
+            - speech
           type: string
       required:
         - camera_id
@@ -3796,6 +3808,7 @@ components:
             - low_video
             - audio
             - event
+            - speech
           type: string
       required:
         - start

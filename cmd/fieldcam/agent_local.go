@@ -22,11 +22,11 @@ func newAgentLocalCommands() []*cobra.Command {
 		printAgentStatuses)
 	status.Args = cobra.NoArgs
 	status.Flags().BoolVar(&clientFlags.json, "json", false, "print one JSON object for each camera instead of a table")
-	return []*cobra.Command{
+	return append(newAgentTalkCommands(),
 		status,
 		newAgentMarkerCommand(media.MarkerAlert, "Raise an alert on the consoles, as an emergency button does"),
 		newAgentMarkerCommand(media.MarkerBookmark, "Bookmark this moment of the recording"),
-	}
+	)
 }
 
 // newAgentLocalCommand returns a command that calls run with the sockets of the selected cameras of this device.
@@ -122,6 +122,7 @@ func addAgentStatusRows(table textTable, status control.Status) {
 		formatByteCount(int64(status.BacklogBytes)), status.BacklogFrames, status.WithheldFrames, status.RefusedFrames, status.LostFrames))
 	table.addRow("Spool", formatByteCount(status.SpoolBytes)+" of "+formatByteCount(status.SpoolLimitBytes))
 	addAgentUploadRows(table, status.UploadState)
+	addAgentTalkRows(table, status)
 	for _, orphan := range status.OrphanedSpools {
 		table.addRow("Not uploading", fmt.Sprintf("%s of %s, which is not configured; run fieldcam agent --upload-only --spool-dir %q with its key",
 			formatByteCount(orphan.BacklogBytes), orphan.Camera, orphan.Directory))

@@ -37,6 +37,7 @@ var trackLabels = map[media.Track]string{
 	media.TrackLowVideo: "low-rate video",
 	media.TrackAudio:    "audio",
 	media.TrackEvent:    "events",
+	media.TrackSpeech:   "speech",
 }
 
 // warnOfMissingVideo says, for each camera, how much of period is not saved and why.

@@ -78,8 +78,11 @@ func formatManifest(manifest export.Manifest) string {
 	for _, camera := range manifest.Cameras {
 		fmt.Fprintf(&text, "\n\nCamera %q", camera.Name)
 		for _, file := range camera.Files {
-			fmt.Fprintf(&text, "\n  file %q: %d %s frames from %v, %s",
-				file.Name, file.FrameCount, file.Track, file.FirstCaptureTime, formatByteCount(file.Bytes))
+			content := fmt.Sprintf("%d %s frames", file.FrameCount, file.Track)
+			if file.Talk != nil {
+				content = fmt.Sprintf("speech of %q to the unit", file.Talk.Speaker)
+			}
+			fmt.Fprintf(&text, "\n  file %q: %s from %v, %s", file.Name, content, file.FirstCaptureTime, formatByteCount(file.Bytes))
 			if file.AudioFrameCount > 0 && file.Track.IsVideo() {
 				text.WriteString(", with audio")
 			}

@@ -30,6 +30,7 @@ type camera struct {
 	epochFile      *epochFile
 	core           *core.Core
 	control        *control.Server
+	speech         speechOutput
 	modems         []*cameraModem
 	reporter       *statusReporter
 	orphanedSpools []control.OrphanedSpool
@@ -64,7 +65,8 @@ func (l *eventLoop) openCamera(settings config.Camera, key wire.StreamKey) (_ *c
 		sources:        map[media.Track]runningSource{}, sockets: map[string]*task{},
 	}
 	c.setConfig(settings)
-	c.control = control.NewServer(settings.MaxBitrateKbps, c.recordMarker)
+	c.control = control.NewServer(settings.MaxBitrateKbps, readClock, c.recordMarker)
+	c.speech.camera = c
 	if c.spoolLock, err = spool.Lock(vfs.Default, c.spoolDirectory); err != nil {
 		return nil, err
 	}
@@ -120,6 +122,7 @@ func (c *camera) buildCoreConfig() core.Config {
 			},
 			OnRefusal: c.noteRefusal,
 		},
+		SpeechOutput: &c.speech,
 		StartDiskJob: c.startDiskJob,
 	}
 }

@@ -109,6 +109,14 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 // readSource captures the pictures of a source as videoTrack. previousStates has the final track states of its predecessor.
 func (c *camera) readSource(ctx context.Context, settings source.Config, videoTrack media.Track, previousStates [media.TrackCount]trackState) error {
 	settings.Stdin, settings.Now = c.loop.config.Stdin, readClock
+	if videoTrack == media.TrackVideo {
+		sourceCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		location, checkAddress := settings.Location, settings.CheckAddress
+		c.loop.postEvent(ctx, func(media.Instant) {
+			c.speech.setSource(sourceCtx, source.Config{Location: location, CheckAddress: checkAddress})
+		})
+	}
 	isDiskWorking := true
 	settings.Emit = func(frame source.Frame) error {
 		if frame.Track == media.TrackVideo {

@@ -39,6 +39,8 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 		SpoolBytes:       current.Spool.DiskBytes,
 		SpoolLimitBytes:  current.Spool.LimitBytes,
 		OrphanedSpools:   c.orphanedSpools,
+		Speaker:          c.core.GetSpeaker(now),
+		Alerts:           describeAlerts(c.core.ListAlerts()),
 		UploadState:      describeUpload(&current.AgentStatus),
 	}
 	if current.Refusal != nil && c.refusalCount >= finalRefusalCount {

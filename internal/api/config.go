@@ -34,6 +34,7 @@ import (
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/wire"
 )
@@ -77,6 +78,7 @@ type Config struct {
 	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.
 	WHEP *whep.Server
+	Talk *talk.Service
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.com/fieldcam/client"
@@ -18,8 +19,13 @@ import (
 
 const streamBufferSize = 64 << 10
 
-// readSeries reads the parameter tracks, which adds to the main series, and track, which replaces it.
-func (q *queryParser) readSeries() (series []media.Series) {
+// readSeries returns the series of readTracks.
+func (q *queryParser) readSeries() []media.Series {
+	return convertSlice(q.readTracks(), media.Track.Series)
+}
+
+// readTracks reads the parameter tracks, which adds to the main series, and track, which replaces it.
+func (q *queryParser) readTracks() (tracks []media.Track) {
 	names := []string{cmp.Or(q.readString("track"), media.TrackVideo.String())}
 	for _, list := range q.values["tracks"] {
 		names = append(names, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })...)
@@ -29,9 +35,9 @@ func (q *queryParser) readSeries() (series []media.Series) {
 		if err := track.UnmarshalText([]byte(name)); err != nil {
 			q.reportProblem("%v", err)
 		}
-		series = append(series, track.Series())
+		tracks = append(tracks, track)
 	}
-	return series
+	return tracks
 }
 
 func (s *Server) getTimeline(c *call) (client.Timeline, error) {
@@ -51,7 +57,7 @@ func describeGap(gap footage.Gap) client.ReplayGap {
 }
 
 func (s *Server) replayFootage(c *call) error {
-	period, series, codecs := c.query.readPeriod(), c.query.readSeries(), c.readVideoCodecs()
+	period, tracks, series, codecs := c.query.readPeriod(), c.query.readTracks(), c.query.readSeries(), c.readVideoCodecs()
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return err
@@ -79,6 +85,10 @@ func (s *Server) replayFootage(c *call) error {
 		}
 		if err != nil {
 			return output.finishStream(replaystream.TypeError, classifyError(cmp.Or(context.Cause(c.ctx), err)))
+		}
+		// Events and speech share a series, and a client gets only the one that it names.
+		if item.Gap == nil && item.Frame.Track.Series() == media.SeriesEvent && !slices.Contains(tracks, item.Frame.Track) {
+			continue
 		}
 		if item.Gap == nil && !markers[item.Frame.Sequence.Series()].SelectFrame(&item.Frame, period.End) {
 			continue

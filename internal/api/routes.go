@@ -113,6 +113,8 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/{id}/events", viewer, exchangeJSON(s.addEvent)},
 		{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", viewer, serveJSON(s.acknowledgeAlert)},
 
+		{"GET /api/v1/cameras/{id}/talk", dispatcher, serveStream("", s.serveTalk)},
+
 		{"GET /api/v1/map", viewer, serveJSON(s.getMapSettings)},
 		{"GET /api/v1/map/tile", viewer, serveStream("application/octet-stream", s.serveMapTile, "z", "x", "y")},
 		{"GET /api/v1/map/places", viewer, serveJSON(s.searchPlaces, "address")},

@@ -24,6 +24,11 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildProbe(now, p, buffer), true
 		}
 	}
+	if len(s.urgentMessages) > 0 {
+		if p := s.findFastestPath(); p != nil {
+			return s.buildUrgentMessagePacket(now, p, buffer), true
+		}
+	}
 	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
 	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {

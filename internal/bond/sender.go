@@ -55,6 +55,7 @@ type Sender struct {
 	requestMeter     rateMeter
 	bitrate          bitrateController
 	parity           parityEncoder
+	urgentMessages   [][]byte
 	// hasStandby says that held low-rate frames are sent in idle capacity.
 	hasStandby bool
 	// isBackfillOverdue says that backfill is not limited to standbyBackfillWindow.

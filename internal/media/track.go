@@ -21,13 +21,15 @@ const (
 	TrackAudio
 	// TrackEvent is one record that the agent makes of something that happened. It is always a keyframe.
 	TrackEvent
+	// TrackSpeech is one encoded SpeechRecord. It is always a keyframe.
+	TrackSpeech
 	// TrackCount is the number of tracks.
 	TrackCount = iota
 )
 
 var (
-	trackNames  = [...]string{"video", "position", "low_video", "audio", "event"}
-	trackSeries = [...]Series{SeriesMain, SeriesMain, SeriesLow, SeriesAudio, SeriesEvent}
+	trackNames  = [...]string{"video", "position", "low_video", "audio", "event", "speech"}
+	trackSeries = [...]Series{SeriesMain, SeriesMain, SeriesLow, SeriesAudio, SeriesEvent, SeriesEvent}
 
 	// These fail to compile if a table lacks a track or a series.
 	_ [TrackCount]string  = trackNames

@@ -67,6 +67,7 @@ func (n *node) buildAPI() error {
 		Directory:          n.directory,
 		Gateways:           gateways,
 		Monitor:            n.health,
+		Talk:               n.buildTalk(auditLog),
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,

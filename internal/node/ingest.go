@@ -50,9 +50,10 @@ func (n *node) buildIngest() (err error) {
 			Logger:          n.logger,
 		},
 		Outputs: shard.Outputs{
-			AppendFrame:  n.appendFrame,
-			Fanout:       n.hub,
-			HandleReport: func(report coordinator.Report) { n.ownership.HandleReport(report) },
+			AppendFrame:       n.appendFrame,
+			Fanout:            n.hub,
+			HandleReport:      func(report coordinator.Report) { n.ownership.HandleReport(report) },
+			HandleTalkMessage: func(camera media.CameraID, message []byte) { n.talk.HandleAgentMessage(camera, message) },
 		},
 		ListenAddress: n.settings.Ingest.Listen,
 		TunnelBytes:   n.budget.tunnels,

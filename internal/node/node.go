@@ -35,6 +35,7 @@ import (
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/shortage"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
 )
 
@@ -73,6 +74,7 @@ type node struct {
 	recording *recording.Service
 	upload    *upload.Service
 	health    *health.Monitor
+	talk      *talk.Service
 	api       *api.Server
 }
 

@@ -190,6 +190,16 @@ func (c *camera) exportPictures() (pictures videoforms.Pictures, fileCount int) 
 	return pictures, fileCount
 }
 
+// extractExport returns a directory with the files of an export of the whole recording.
+func (c *camera) extractExport() (directory string) {
+	data := c.downloadExport()
+	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	require.NoError(c.t, err)
+	directory = c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(directory, archive))
+	return directory
+}
+
 func decodePictures(t testing.TB, path string) videoforms.Pictures {
 	pictures, err := videoforms.DecodePictures(t.Context(), path)
 	require.NoError(t, err)

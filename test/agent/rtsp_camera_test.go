@@ -30,13 +30,19 @@ type rtspCamera struct {
 	stream  *gortsplib.ServerStream
 	isReady chan struct{}
 	// players receives each session that starts to play.
-	players chan *gortsplib.ServerSession
+	players     chan *gortsplib.ServerSession
+	loudspeaker cameraLoudspeaker
 }
 
 const rtspCredentials = "admin:p%40ssword"
 
 // startRTSPCamera omits the last packet of the clip's frames with the given indexes.
 func startRTSPCamera(t *testing.T, address, clip string, damagedIndexes ...int) *rtspCamera {
+	return startRTSPCameraWithBackchannel(t, address, clip, nil, damagedIndexes)
+}
+
+// startRTSPCameraWithBackchannel offers an ONVIF backchannel with the given formats, if there is any.
+func startRTSPCameraWithBackchannel(t *testing.T, address, clip string, formats []format.Format, damagedIndexes []int) *rtspCamera {
 	c := &rtspCamera{isReady: make(chan struct{}), players: make(chan *gortsplib.ServerSession, 100)}
 	c.server = &gortsplib.Server{Handler: c, RTSPAddress: address}
 	require.NoError(t, c.server.Start())
@@ -45,6 +51,9 @@ func startRTSPCamera(t *testing.T, address, clip string, damagedIndexes ...int) 
 		{Type: description.MediaTypeAudio, Formats: []format.Format{&format.G711{MULaw: true, SampleRate: 8000, ChannelCount: 1}}},
 		{Type: description.MediaTypeVideo, Formats: []format.Format{video}},
 	}}}
+	if formats != nil {
+		c.stream.Desc.Medias = append(c.stream.Desc.Medias, &description.Media{Type: description.MediaTypeAudio, IsBackChannel: true, Formats: formats})
+	}
 	encoder, err := video.CreateEncoder()
 	require.NoError(t, err)
 	start := media.Now()
@@ -100,6 +109,7 @@ func (c *rtspCamera) OnSetup(*gortsplib.ServerHandlerOnSetupCtx) (*base.Response
 }
 
 func (c *rtspCamera) OnPlay(request *gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+	c.loudspeaker.addSession(request.Session)
 	c.players <- request.Session
 	return &base.Response{StatusCode: base.StatusOK}, nil
 }

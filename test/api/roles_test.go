@@ -65,6 +65,7 @@ var routeCases = []struct {
 	{"PATCH /api/v1/whep-sessions/{session}", "", viewer, 204, 204},
 	{"DELETE /api/v1/whep-sessions/{session}", "", viewer, 404, 404},
 	{"GET /api/v1/camera-view", "", viewer, 426, 426},
+	{"GET /api/v1/cameras/{id}/talk", "", client.RoleDispatcher, 426, 404},
 	{"GET /api/v1/cameras/{id}", "", viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/timeline", "?PERIOD", viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/replay", "?PERIOD", viewer, 200, 404},
@@ -167,13 +168,13 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 	require.NoError(t, err)
 	period := f.waitForFootage(t, 1)
 
-	ranks := []client.Role{anonymous, viewer, supervisor, administrator}
+	ranks := []client.Role{anonymous, viewer, client.RoleDispatcher, supervisor, administrator}
 	for _, caller := range []struct {
 		name  string
 		role  client.Role
 		group string
-	}{{"viewer", viewer, "*"}, {"", anonymous, ""}, {"supervisor", supervisor, "*"}, {"outsider", administrator, "fire"},
-		{"administrator", administrator, "*"}} {
+	}{{"viewer", viewer, "*"}, {"", anonymous, ""}, {"dispatcher", client.RoleDispatcher, "*"}, {"supervisor", supervisor, "*"},
+		{"outsider", administrator, "fire"}, {"administrator", administrator, "*"}} {
 		token := ""
 		if caller.role != anonymous {
 			token = f.addUser(t, caller.name, caller.role, caller.group)

@@ -6,7 +6,7 @@ import { encodeRange, parseRange } from "./time-range.js";
 /** @typedef {Record<"start" | "end" | "reason" | "track", string>} Gap */
 
 /** @type {Record<string, string>} */
-const TRACK_LABELS = { video: "video", position: "positions", low_video: "low-rate video", audio: "audio", event: "events" };
+const TRACK_LABELS = { video: "video", position: "positions", low_video: "low-rate video", audio: "audio", event: "events", speech: "speech" };
 /** @type {Record<string, string>} */
 const STATE_LABELS = {
   saved: "saved",

@@ -6,7 +6,7 @@ const RECORD_HEADER_SIZE = 5;
 const FRAME_HEADER_SIZE = 42;
 /** The largest frame payload and room for its headers. */
 const MAX_BODY_SIZE = (4 << 20) + 1024;
-const TRACK_NAMES = ["video", "position", "low_video", "audio", "event"];
+const TRACK_NAMES = ["video", "position", "low_video", "audio", "event", "speech"];
 const SETTLED_UNCERTAINTY_MS = 750;
 const FLAG_KEYFRAME = 1;
 const FLAG_ESTIMATED_TIME = 2;

@@ -47,10 +47,26 @@ func SendMarker(ctx context.Context, socketPath string, marker media.Marker) err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxEventBytes)) // The status alone is also an answer.
-		return fmt.Errorf("the agent at %q answered %s: %s", socketPath, response.Status, bytes.TrimSpace(reason))
+		return readRefusal(socketPath, response)
 	}
 	return nil
+}
+
+func readRefusal(socketPath string, response *http.Response) error {
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxEventBytes)) // The status alone is also an answer.
+	return fmt.Errorf("the agent at %q answered %s: %s", socketPath, response.Status, bytes.TrimSpace(reason))
+}
+
+func openStream(ctx context.Context, socketPath, path string) (io.ReadCloser, error) {
+	response, err := sendRequest(ctx, socketPath, http.MethodGet, path, http.Header{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, readRefusal(socketPath, response)
+	}
+	return response.Body, nil
 }
 
 func sendRequest(ctx context.Context, socketPath, method, path string, header http.Header, body []byte) (*http.Response, error) {

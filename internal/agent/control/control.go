@@ -1,8 +1,9 @@
 // Package control is the agent's local interface: HTTP on a Unix socket, which serves the agent's
-// status, takes alerts and bookmarks, and tells the encoder its bitrate target and when to send a keyframe.
+// status, takes alerts and bookmarks and says what becomes of them, plays the dispatchers' speech, and tells the encoder its
+// bitrate target and when to send a keyframe.
 //
 // A Server is safe for concurrent use, and no client can block its callers. The package imports
-// media and wire.
+// media, wire and speech.
 package control
 
 import (
@@ -54,6 +55,10 @@ type Status struct {
 	SendErrors     map[string]string `json:"send_errors,omitempty"`
 	OrphanedSpools []OrphanedSpool   `json:"orphaned_spools,omitempty"`
 	UploadState    UploadState       `json:"upload"`
+	// Speaker is the dispatcher who is talking to the unit.
+	Speaker string `json:"speaker,omitempty"`
+	// Alerts has the newest alerts of this camera, oldest first.
+	Alerts []Alert `json:"alerts,omitempty"`
 }
 
 // UploadState says how the agent follows its upload policy.

@@ -12,10 +12,12 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -34,6 +36,7 @@ const (
 // Server holds what the agent last published.
 type Server struct {
 	recordMarker func(context.Context, media.Marker) error
+	now          func() media.Instant
 
 	mutex       sync.Mutex
 	status      Status
@@ -43,17 +46,27 @@ type Server struct {
 	// changed is closed, and replaced, when the encoder must be told. signaledKbps is the rate then.
 	changed      chan struct{}
 	signaledKbps int
+	// alertsChanged is closed, and replaced, when status.Alerts changes.
+	alertsChanged chan struct{}
+	listeners     map[speech.Queue]struct{}
 }
 
-// NewServer returns a Server with an empty status.
-func NewServer(bitrateKbps int, recordMarker func(context.Context, media.Marker) error) *Server {
-	return &Server{recordMarker: recordMarker, bitrateKbps: bitrateKbps, signaledKbps: bitrateKbps, changed: make(chan struct{})}
+// NewServer returns a Server with an empty status. now reads the clock of speech.Packet.
+func NewServer(bitrateKbps int, now func() media.Instant, recordMarker func(context.Context, media.Marker) error) *Server {
+	return &Server{
+		recordMarker: recordMarker, now: now, bitrateKbps: bitrateKbps, signaledKbps: bitrateKbps,
+		changed: make(chan struct{}), alertsChanged: make(chan struct{}), listeners: map[speech.Queue]struct{}{},
+	}
 }
 
 // PublishStatus replaces the status.
 func (s *Server) PublishStatus(status Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !slices.Equal(status.Alerts, s.status.Alerts) {
+		close(s.alertsChanged)
+		s.alertsChanged = make(chan struct{})
+	}
 	s.status = status
 }
 
@@ -98,11 +111,16 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+StatusPath, s.serveStatus)
 	mux.HandleFunc("GET "+EncoderPath, s.serveCommands)
 	mux.HandleFunc("POST "+EventsPath, s.serveEvent)
+	mux.HandleFunc("GET "+AlertsPath, s.serveAlerts)
+	mux.HandleFunc("GET "+SpeechPath, s.serveSpeech)
 	server := &http.Server{
 		Handler:        mux,
 		ReadTimeout:    requestTimeout, // It also ends idle connections, and does not limit a response.
 		MaxHeaderBytes: maxHeaderBytes,
 		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {

@@ -22,7 +22,7 @@ const testSocket = "agent.sock"
 func startServer(t *testing.T) *Server {
 	listener, err := Listen(testSocket)
 	require.NoError(t, err)
-	server := NewServer(1500, nil)
+	server := NewServer(1500, media.Now, nil)
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
 	t.Cleanup(goroutine.Wait)
@@ -71,7 +71,7 @@ func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 
 func TestOnlyValidEventsAreRecorded(t *testing.T) {
 	var recorded []media.Marker
-	server := NewServer(1500, func(_ context.Context, marker media.Marker) error {
+	server := NewServer(1500, media.Now, func(_ context.Context, marker media.Marker) error {
 		recorded = append(recorded, marker)
 		return nil
 	})

@@ -91,6 +91,9 @@ func (c *Core) handleFirstSend(sequence media.Sequence) {
 func (c *Core) handleDurable(sequences media.SequenceRange) {
 	c.requests.needsUpdate = c.requests.needsUpdate || len(c.requests.tracked) > 0
 	c.spool.Acknowledge(sequences, func(run media.RunID, index uint32, sequence media.Sequence) {
+		if sequence.Series() == media.SeriesEvent {
+			c.markAlertReceived(run, index, sequence)
+		}
 		if report := c.config.Observer.OnDurable; report != nil {
 			report(c.now, FrameID{run, index, sequence.Series()}, sequence, c.info.Epoch)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/agent/route"
+	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
@@ -40,6 +41,8 @@ type Config struct {
 	// WallClock is the camera's own, possibly wrong, UTC time at the instant passed to New. It dates
 	// only the frames of a run that never reaches the cluster.
 	WallClock media.Timestamp
+	// SpeechOutput plays talk-back. Without one, each talk is refused.
+	SpeechOutput speech.Output
 	// Random supplies identifiers and keys. Nil means crypto/rand.
 	Random   io.Reader
 	Observer Observer

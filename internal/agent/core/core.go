@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
@@ -58,6 +59,8 @@ type Core struct {
 	keyframeRequested bool
 	pauseDetectors    [media.SeriesCount]pauseDetector
 	durabilityWaiters []durabilityWaiter
+	player            speech.Player
+	nextAlertQueryAt  media.Instant
 
 	// now is the time of the call in progress, for the sender's callbacks.
 	now       media.Instant
@@ -130,7 +133,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 		c.observeEvent(now, &frame)
 	}
 	index, err := c.submitFrame(frame, sample.Captured.Add(-sample.ExtraAge))
-	if err == nil {
+	if err == nil && sample.Track == media.TrackEvent {
+		c.trackAlert(&frame, index)
+	} else if err == nil {
 		err = c.reportPause(frame, sample.FollowsLoss, sample.MayFollowLoss)
 	}
 	return FrameID{c.run, index, sample.Track.Series()}, err
@@ -192,7 +197,7 @@ func (c *Core) handleData(now media.Instant, datagram []byte) {
 	c.onlineUntil = now.Add(offlineTimeout)
 	c.cancelSpeculativeHandshake(now)
 	if message := c.sender.Message(); message != nil {
-		c.handleNotice(now, message)
+		c.handleMessage(now, message)
 	}
 }
 
@@ -207,6 +212,7 @@ func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 
 func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 	c.now = now
+	c.playSpeech(now)
 	c.spool.Poll(now)
 	if c.spool.TakeReadRetry() && c.session != nil {
 		c.sender.RequeueFrames(c.spool.Sendable())
@@ -225,6 +231,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if c.isStatusDue(now) {
 		c.sendStatus(now)
 	}
+	c.queryAlerts(now)
 	if c.sender.TakeDurableTimeout() {
 		c.probeOtherNodes(now)
 	}
@@ -256,7 +263,7 @@ func (c *Core) CompleteDiskJob(now media.Instant, job *spool.Job) { c.spool.Comp
 
 // Deadline returns the next instant at which NextDatagram has work.
 func (c *Core) Deadline() media.Instant {
-	deadline := min(c.spool.Deadline(), c.handshake.getDeadline(), c.getRebindDeadline())
+	deadline := min(c.spool.Deadline(), c.handshake.getDeadline(), c.getRebindDeadline(), c.player.Deadline())
 	if c.session != nil {
 		deadline = min(deadline, c.sender.Deadline(), c.nextStatusAt.Add(statusTimerSlack))
 	}
@@ -300,6 +307,7 @@ func (c *Core) Close() error { return CloseAll(c) }
 // CloseAll closes Cores that share a budget. Each counts against it until all have written their frames.
 func CloseAll(cores ...*Core) (err error) {
 	for _, c := range cores {
+		c.player.FlushRecord(c.recordSpeech)
 		c.clock.saveOffset(c.now)
 		c.flushModemUsage()
 		err = errors.Join(err, c.spool.Close())

@@ -156,13 +156,14 @@ func (c *Core) newHello(now media.Instant, token wire.Token) (pendingHello, erro
 		h.sessionID++
 	}
 	hello := wire.Hello{
-		Spool:        c.spool.ID(),
-		Run:          c.run,
-		Incarnation:  c.spool.Incarnation(),
-		HighestEpoch: c.spool.Metadata().HighestEpoch,
-		Format:       wire.LatestFormat,
-		MinFormat:    wire.MinFormat,
-		SourceDelay:  c.config.SourceDelay,
+		Spool:         c.spool.ID(),
+		Run:           c.run,
+		Incarnation:   c.spool.Incarnation(),
+		HighestEpoch:  c.spool.Metadata().HighestEpoch,
+		Format:        wire.LatestFormat,
+		MinFormat:     wire.MinFormat,
+		SourceDelay:   c.config.SourceDelay,
+		AcceptsSpeech: true,
 	}
 	initiator, err := wire.NewInitiator(c.key, h.sessionID, token, hello, c.config.Random)
 	return pendingHello{initiator, now}, err

@@ -33,24 +33,36 @@ var (
 	errAudioSetup = errors.New("play after a refused audio track")
 )
 
-func newRTSPReader(location *url.URL) (reader, error) {
-	tlsConfig, err := buildTLSConfig(location)
-	if err != nil {
-		return reader{}, err
+// rtspCamera is what a session needs of a source's URL.
+type rtspCamera struct {
+	address   *base.URL
+	tlsConfig *tls.Config
+	filter    replyFilter
+}
+
+// parseRTSPCamera removes the fragment of location.
+func parseRTSPCamera(location *url.URL) (camera rtspCamera, err error) {
+	if camera.tlsConfig, err = buildTLSConfig(location); err != nil {
+		return camera, err
 	}
 	location.Fragment = ""
-	filter := newReplyFilter(location)
-	address, err := base.ParseURL(location.String())
+	camera.filter = newReplyFilter(location)
+	camera.address, err = base.ParseURL(location.String())
+	return camera, camera.filter.explainError(err)
+}
+
+func newRTSPReader(location *url.URL) (reader, error) {
+	camera, err := parseRTSPCamera(location)
 	if err != nil {
-		return reader{}, filter.explainError(err)
+		return reader{}, err
 	}
 	read := func(ctx context.Context, s *stream) error {
 		var firstError error
 		// TCP comes first, since it loses no packets.
 		for _, protocol := range []gortsplib.Protocol{gortsplib.ProtocolTCP, gortsplib.ProtocolUDP, gortsplib.ProtocolUDPMulticast} {
-			err := newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address, !s.config.NoAudio)
+			err := newRTSPSession(camera, protocol, s).readTracks(ctx, camera.address, !s.config.NoAudio)
 			if errors.Is(err, errAudioSetup) {
-				err = newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address, false)
+				err = newRTSPSession(camera, protocol, s).readTracks(ctx, camera.address, false)
 			}
 			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil || s.config.CheckAddress != nil {
 				return err
@@ -77,8 +89,9 @@ type rtspSession struct {
 	videoEpoch time.Time
 }
 
-func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, filter replyFilter, s *stream) *rtspSession {
-	control := &rtspControl{tlsConfig: tlsConfig, authenticator: digestAuthenticator{user: address.User}, checkAddress: s.config.CheckAddress}
+func newRTSPSession(camera rtspCamera, protocol gortsplib.Protocol, s *stream) *rtspSession {
+	address, filter := camera.address, camera.filter
+	control := &rtspControl{tlsConfig: camera.tlsConfig, authenticator: digestAuthenticator{user: address.User}, checkAddress: s.config.CheckAddress}
 	udp := &rtspUDP{control: control, isMulticast: protocol == gortsplib.ProtocolUDPMulticast}
 	if udp.isMulticast {
 		protocol = gortsplib.ProtocolUDP
@@ -119,12 +132,7 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL, readsAu
 	}
 	defer r.client.Close()
 	defer context.AfterFunc(ctx, r.client.Close)()
-	var session *description.Session
-	var response *base.Response
-	err := sendAuthorized(func() (_ *base.Response, err error) {
-		session, response, err = r.client.Describe(address)
-		return response, err
-	})
+	session, response, err := r.describeCamera(address)
 	if err != nil {
 		return r.filter.explainError(err)
 	}
@@ -168,6 +176,14 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL, readsAu
 		}
 		return r.filter.explainError(r.client.Wait())
 	})
+}
+
+func (r *rtspSession) describeCamera(address *base.URL) (session *description.Session, response *base.Response, err error) {
+	err = sendAuthorized(func() (_ *base.Response, err error) {
+		session, response, err = r.client.Describe(address)
+		return response, err
+	})
+	return session, response, err
 }
 
 func (r *rtspSession) setUpTrack(session *description.Session, track *description.Media) error {

@@ -11,9 +11,11 @@ import (
 	"strconv"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+	"golang.org/x/sys/unix"
 )
 
 // rtspControl adapts the control connection of gortsplib's client to cameras that it would fail on. Only the client's
@@ -22,8 +24,10 @@ type rtspControl struct {
 	tlsConfig     *tls.Config
 	authenticator digestAuthenticator
 	checkAddress  func(netip.Addr) error
-	connection    *rtspConnection
-	dialCount     int
+	// deliveryTimeout, unless it is zero, closes a connection whose data is not acknowledged for that long.
+	deliveryTimeout time.Duration
+	connection      *rtspConnection
+	dialCount       int
 	// method is that of the latest request.
 	method base.Method
 	// keepalive is the latest keepalive, until it has been repeated.
@@ -50,7 +54,12 @@ func (c *rtspControl) dialCamera(ctx context.Context, network, address string, u
 }
 
 // checkSocket sees the IP address after its lookup, so a name cannot lead past checkAddress.
-func (c *rtspControl) checkSocket(_, address string, _ syscall.RawConn) error {
+func (c *rtspControl) checkSocket(_, address string, socket syscall.RawConn) error {
+	if c.deliveryTimeout > 0 {
+		_ = socket.Control(func(descriptor uintptr) { // Neither call fails on a new TCP socket.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(c.deliveryTimeout.Milliseconds()))
+		})
+	}
 	if c.checkAddress == nil {
 		return nil
 	}

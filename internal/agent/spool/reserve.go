@@ -30,6 +30,11 @@ func (s *Spool) sumEventBytes() (total int64) {
 	return total
 }
 
+// HasRoomForSpeech reports whether a frame of speech, which shares the event series, would leave half of eventAllowance to alerts.
+func (s *Spool) HasRoomForSpeech() bool {
+	return s.diskBytes < s.config.Budget.computeLimit(s) || s.sumEventBytes() < eventAllowance/2
+}
+
 // fillReserve creates the missing reserve files for which the disk has space.
 func (d *disk) fillReserve() {
 	for ; d.reserveCount < reserveFileCount; d.reserveCount++ {

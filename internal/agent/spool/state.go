@@ -54,6 +54,21 @@ type Metadata struct {
 	UploadPolicy UploadPolicy `cbor:"6,keyasint,omitzero"`
 	// ModemUsage is indexed by the modem's name.
 	ModemUsage map[string]ModemUsage `cbor:"7,keyasint,omitempty"`
+	// Alerts has the newest alerts, oldest first.
+	Alerts []AlertReceipt `cbor:"8,keyasint,omitempty"`
+}
+
+// AlertReceipt is what the cluster has said of an alert, which is the frame at Index in the event series of Run.
+type AlertReceipt struct {
+	Run      media.RunID     `cbor:"1,keyasint"`
+	Index    uint32          `cbor:"2,keyasint"`
+	Press    media.PressID   `cbor:"3,keyasint"`
+	RaisedAt media.Timestamp `cbor:"4,keyasint"`
+	// Sequence and ReceivedAt are zero until the durable ack.
+	Sequence       media.Sequence  `cbor:"5,keyasint,omitempty"`
+	ReceivedAt     media.Timestamp `cbor:"6,keyasint,omitempty"`
+	AcknowledgedAt media.Timestamp `cbor:"7,keyasint,omitempty"`
+	AcknowledgedBy string          `cbor:"8,keyasint,omitempty"`
 }
 
 // UploadPolicy is the stored form of wire.UploadPolicy.

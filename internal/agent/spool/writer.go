@@ -107,7 +107,7 @@ func (s *Spool) takeRecords(w *writer) (records []Record, segmentFull bool) {
 
 func (s *Spool) hasRoom(record *Record) bool {
 	excess := s.diskBytes + s.job.plannedBytes + int64(record.EncodedSize()+maxRecordOverhead) - s.config.Budget.computeLimit(s)
-	return excess <= 0 || record.Track == media.TrackEvent && (excess <= eventAllowance || s.sumEventBytes() < eventAllowance)
+	return excess <= 0 || record.Track.Series() == media.SeriesEvent && (excess <= eventAllowance || s.sumEventBytes() < eventAllowance)
 }
 
 func (s *Spool) isFull(w *writer) bool {

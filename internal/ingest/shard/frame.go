@@ -62,6 +62,7 @@ func (s *session) prepareFrame(delivery *media.Delivery) media.FrameRefusal {
 		delivery.ReleasePayload()
 		delivery.Payload = plaintext
 	}
+	delivery.Live = delivery.Live && delivery.Track != media.TrackSpeech // A viewer of the event series does not know that track.
 	delivery.SourceDelay = s.hello.SourceDelay
 	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional | media.FlagContinuous
 	if s.grant.Provisional {

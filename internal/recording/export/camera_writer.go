@@ -31,6 +31,7 @@ var fileNameEndings = map[media.Track]string{
 	media.TrackAudio:    "_audio-only.mp4",
 	media.TrackPosition: ".gpx",
 	media.TrackEvent:    "", // Events are in the manifest.
+	media.TrackSpeech: "_dispatcher.mp4",
 }
 
 // cameraWriter writes the files of one camera and its entry in the manifest.
@@ -72,7 +73,7 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, request Requ
 		err = c.writeLowRateVideo()
 	}
 	if err == nil {
-		err = c.addEventGaps(request.MayLackEvents)
+		err = c.readEventSeries(request)
 	}
 	if c.sortGaps(); err == nil {
 		err = c.writeGPSTrack()
@@ -80,11 +81,11 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, request Requ
 	return c.entry, err
 }
 
-// addEventGaps reads the event track only for its gaps. The events themselves come with the Request. Between those gaps the
-// track is unavailable with mayLackEvents, and otherwise not uploaded wherever the video is not.
-func (c *cameraWriter) addEventGaps(mayLackEvents bool) error {
+// readEventSeries writes the speech of the event series, and adds its gaps. The events themselves come with the Request. Between those
+// gaps the series is unavailable with request.MayLackEvents, and otherwise not uploaded wherever the video is not.
+func (c *cameraWriter) readEventSeries(request Request) error {
 	doubtful := slices.DeleteFunc(slices.Clone(c.entry.Gaps), func(gap Gap) bool { return gap.Track != media.TrackVideo || gap.State != StateNotUploaded })
-	if mayLackEvents {
+	if request.MayLackEvents {
 		doubtful = []Gap{{TimeRange: c.times, State: stateUnavailable}}
 	}
 	end := c.times.Start
@@ -93,17 +94,23 @@ func (c *cameraWriter) addEventGaps(mayLackEvents bool) error {
 			c.addGap(Gap{TimeRange: media.TimeRange{Start: max(end, gap.Start), End: min(until, gap.End)}, State: gap.State, Track: media.TrackEvent})
 		}
 	}
-	for _, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, c.times, func(gap Gap) {
+	// A record of speech is dated at its start, and follows the events that occurred while it was played.
+	speech := speechWriter{camera: c}
+	times := media.TimeRange{Start: c.times.Start.Add(-media.MaxSpeechRecordDuration), End: c.times.End.Add(media.MaxSpeechRecordDuration)}
+	for frame, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, times, func(gap Gap) {
 		addDoubtfulGaps(gap.Start)
 		c.addGap(gap)
 		end = max(end, gap.End)
 	}) {
+		if err == nil && frame.Track == media.TrackSpeech && !request.OmitAudio {
+			err = speech.addFrame(&frame)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	addDoubtfulGaps(c.times.End)
-	return nil
+	return speech.finishFile()
 }
 
 func (c *cameraWriter) sortGaps() {

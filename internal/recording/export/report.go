@@ -37,7 +37,8 @@ var trackDescriptions = map[media.Track]string{
 	media.TrackLowVideo: "Low-quality video",
 	media.TrackAudio:    "Sound",
 	media.TrackPosition: "GPS positions",
-	media.TrackEvent:    "Alerts and bookmarks",
+	media.TrackEvent:    "Alerts, bookmarks and dispatchers' speech",
+	media.TrackSpeech: "Speech of a dispatcher",
 }
 
 var gapDescriptions = map[string]string{

@@ -123,9 +123,10 @@ func (f Fleet) AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*
 	devices := make([]*emulator.Device, len(keys))
 	for index, key := range keys {
 		devices[index] = cameras.AddDevice(emulator.DeviceConfig{
-			StreamKey: key.StreamKey,
-			Plan:      plans[index],
-			Source:    newClipSource(clip, index),
+			StreamKey:    key.StreamKey,
+			Plan:         plans[index],
+			Source:       newClipSource(clip, index),
+			SpeechOutput: silentLoudspeaker{},
 		})
 	}
 	return cameras, devices, cluster.Client().SetRetention(ctx, group, retentionPeriod, client.ConfirmDeletion)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
@@ -22,6 +23,8 @@ type DeviceConfig struct {
 	// Source produces the frames; see NewModelSource.
 	Source   Source
 	Observer Observer
+	// SpeechOutput, which may be nil, is called from the device's loop.
+	SpeechOutput speech.Output
 }
 
 // Observer receives a device's events. Each field may be nil.
@@ -94,12 +97,13 @@ func (d *Device) controlEncoder(now media.Instant) {
 func (d *Device) newAgentConfig(modems []*bond.Modem) core.Config {
 	settings := d.config.Plan.Encoder
 	config := core.Config{
-		Key:        d.config.StreamKey,
-		FS:         d.spool,
-		Directory:  "spool",
-		PathCount:  len(d.modems),
-		Modems:     modems,
-		MaxBitrate: int(settings.Kbps * 1000),
+		Key:          d.config.StreamKey,
+		FS:           d.spool,
+		Directory:    "spool",
+		PathCount:    len(d.modems),
+		SpeechOutput: d.config.SpeechOutput,
+		Modems:       modems,
+		MaxBitrate:   int(settings.Kbps * 1000),
 	}
 	if settings.IsAdaptive {
 		config.MinBitrate = max(1, int(settings.MinKbps*1000))
