@@ -84,7 +84,7 @@ func (v *Viewer) sendSubscribe(s *Subscription) {
 	if v.connection != nil {
 		s.offline.Store(false)
 		s.hasUnsupportedCodec.Store(false)
-		s.sourceDelay = 0
+		s.sourceDelay, s.bandwidthLimit = 0, ""
 		v.connection.sendRequest(s.newRequest(protocol.RequestSubscribe))
 	}
 }

@@ -168,6 +168,7 @@ func (c *viewerConnection) handleNotice(notice protocol.Notice) {
 		wait.Notify(c.lacksQuorum)
 	case notice.Type == protocol.NoticeState && s != nil:
 		s.offline.Store(notice.Offline)
+		s.bandwidthLimit = BandwidthLimit(notice.BandwidthLimit)
 		s.hasUnsupportedCodec.Store(notice.UnsupportedCodec != "")
 	case notice.Type == protocol.NoticeSourceDelay && s != nil:
 		s.sourceDelay = media.NewSourceDelay(time.Duration(notice.DelayMs) * time.Millisecond)

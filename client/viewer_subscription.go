@@ -28,6 +28,17 @@ const (
 	MarkOffline Mark = "offline"
 )
 
+// BandwidthLimit is what a feed gets while its node lacks the outgoing bandwidth for every viewer's low rate. It is otherwise empty.
+type BandwidthLimit string
+
+// The bandwidth limits.
+const (
+	// BandwidthKeyframes is only the keyframes of the video.
+	BandwidthKeyframes BandwidthLimit = protocol.BandwidthKeyframes
+	// BandwidthRefused is nothing. The subscription stays open, and starts when this node or another has room.
+	BandwidthRefused BandwidthLimit = protocol.BandwidthRefused
+)
+
 // LiveFrame is a frame as a node delivered it.
 type LiveFrame struct {
 	Frame
@@ -67,6 +78,7 @@ type Subscription struct {
 	playout          media.Playout
 	isDecoderLimited bool
 	isKeyframesOnly  bool
+	bandwidthLimit   BandwidthLimit
 	err              error
 }
 
@@ -92,6 +104,13 @@ func (s *Subscription) Err() error {
 // HasUnsupportedCodec reports whether the node withholds the main video because Config.VideoCodecs lacks its codec. The
 // low rate still arrives if ViewerConfig.Tracks lists it and its codec is accepted.
 func (s *Subscription) HasUnsupportedCodec() bool { return s.hasUnsupportedCodec.Load() }
+
+// GetBandwidthLimit returns the limit that the node last reported for this feed.
+func (s *Subscription) GetBandwidthLimit() BandwidthLimit {
+	s.viewer.mutex.Lock()
+	defer s.viewer.mutex.Unlock()
+	return s.bandwidthLimit
+}
 
 // SetDecoderLimited says whether the caller is too slow for this feed's main video. The node then sends the
 // low rate, if the camera has one and ViewerConfig.Tracks lists it.

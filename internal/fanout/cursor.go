@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
 )
 
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
@@ -20,8 +21,8 @@ const (
 	priorityCount
 )
 
-// cursor is one subscription's progress in one stream. Only its Viewer changes it, with
-// the stream's mutex.
+// cursor is one subscription's progress in one stream. It changes only with the stream's mutex, and only its Viewer changes
+// the fields other than share and enteredAt.
 type cursor struct {
 	id      SubscriptionID
 	stream  *stream
@@ -32,7 +33,9 @@ type cursor struct {
 	lastSent    media.SeriesSequences
 	// enteredAt is when the cursor was opened or changed its video series. No frame has waited longer.
 	enteredAt media.Instant
+	openedAt  media.Instant
 	video     videoChoice
+	share     bandwidthShare
 	// pending is set when the stream may have a frame for this cursor. It saves locking idle streams.
 	pending atomic.Bool
 	onReady func()
@@ -72,6 +75,11 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, priority) {
 	if next.priority() > lowest {
 		return Item{}, next.priority()
 	}
+	if !c.passPacer(now, next) {
+		c.pending.Store(false)
+		return Item{}, priorityCount
+	}
+	c.stream.hub.pacer.takenBytes.Add(int64(len(next.Payload)))
 	// A frame that two successive owners released may be cached here under the earlier epoch.
 	c.epoch = max(c.epoch, next.epoch)
 	next.RetainPayload()
@@ -90,7 +98,7 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, priority) {
 
 // selectEntry returns the next frame of the first series that has one. Only one video series is sent at a time.
 func (c *cursor) selectEntry(now media.Instant) *entry {
-	if c.stream.epoch < c.epoch {
+	if c.stream.epoch < c.epoch || c.share.level == egress.LevelRefused {
 		return nil
 	}
 	c.chooseVideo(now)
@@ -126,7 +134,7 @@ func (c *cursor) selectEntryOf(now media.Instant, series media.Series) *entry {
 		return nil
 	}
 	hasKeyframeAhead := cached.lastKeyframe >= unsent[0].Sequence
-	if c.options.IsKeyframesOnly && isVideoSeries(series) {
+	if (c.options.IsKeyframesOnly || c.share.level == egress.LevelKeyframes) && isVideoSeries(series) {
 		if !hasKeyframeAhead {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
 )
 
 const (
@@ -21,17 +22,27 @@ const (
 	maxUpgradeBackoff = 32 * time.Second
 )
 
-// feedRates are a feed's bytes per second, with its other tracks, on each video series.
-type feedRates struct{ main, low float64 }
+// feedRates are a feed's bytes per second on each video series. Both include other, the rate of its other tracks.
+type feedRates struct{ main, low, other float64 }
 
+// measureRates returns what the feed's connection would carry.
 func (c *cursor) measureRates(now media.Instant) feedRates {
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
+	rates := c.estimateRates(now)
+	if c.share.level != egress.LevelFull {
+		rates.main = rates.low
+	}
+	return rates
+}
+
+// estimateRates requires the stream's mutex.
+func (c *cursor) estimateRates(now media.Instant) feedRates {
 	caches := &c.stream.caches
 	rates := feedRates{main: caches[media.SeriesMain].byteRate(), low: caches[media.SeriesLow].byteRate()}
 	lacksLow := c.video.isDownlinkLimited && c.video.current == media.SeriesMain && now.Sub(c.video.limitedAt) > lowStartTimeout
 	switch {
-	case lacksLow || !c.canUseLowRate():
+	case lacksLow || c.stream.lacksLowRate(now) || !c.canUseLowRate():
 		rates.low = rates.main
 	case rates.low == 0:
 		rates.low = assumedLowRatio * rates.main
@@ -40,11 +51,15 @@ func (c *cursor) measureRates(now media.Instant) feedRates {
 	}
 	for _, series := range media.SeriesByPriority {
 		if c.acceptsSeries(series) && !isVideoSeries(series) {
-			rates.main += caches[series].byteRate()
-			rates.low += caches[series].byteRate()
+			rates.other += caches[series].byteRate()
 		}
 	}
-	return rates
+	return feedRates{main: rates.main + rates.other, low: rates.low + rates.other, other: rates.other}
+}
+
+// lacksLowRate reports whether the camera has been asked for its low rate in vain.
+func (s *stream) lacksLowRate(now media.Instant) bool {
+	return s.loadDemand().Has(media.DemandLow) && now.Sub(max(s.lowDemandedAt, s.caches[media.SeriesLow].newestPicture)) > lowStartTimeout
 }
 
 func (c *cursor) setDownlinkLimited(now media.Instant, isLimited bool) {
@@ -113,9 +128,14 @@ func (v *Viewer) UsefulCapacity(now media.Instant) (capacity float64) {
 	if now < v.nextUpgradeAt || !slices.ContainsFunc(v.cursors, (*cursor).isLowForDownlink) {
 		return 0
 	}
+	var hasSaving bool
 	for _, c := range v.cursors {
 		rates := c.measureRates(now)
 		capacity += max(rates.main, rates.low) / targetUtilization
+		hasSaving = hasSaving || c.isLowForDownlink() && v.GetLevel(c.id) == egress.LevelFull
+	}
+	if !hasSaving {
+		return 0 // Padding would only load the node's port.
 	}
 	return capacity
 }

@@ -65,6 +65,9 @@ type Hub struct {
 	// Only Tick uses tickCount.
 	tickCount int
 	sources   sourceHealth
+	pacer     pacer
+	// cutoffs is nil while the viewers' bandwidth has no limit.
+	cutoffs atomic.Pointer[cutoffs]
 
 	// alertMutex is locked before a stream's mutex.
 	alertMutex sync.Mutex

@@ -47,10 +47,12 @@ type stream struct {
 	watchedUntil media.Instant
 	// viewedUntil keeps the upstream subscription after the last viewer on this node has left.
 	viewedUntil media.Instant
-	cursors     []*cursor
-	downstreams []downstream
-	accepted    acceptedFrames
-	meter       feedMeter
+	// lowDemandedAt is when demand last gained media.DemandLow.
+	lowDemandedAt media.Instant
+	cursors       []*cursor
+	downstreams   []downstream
+	accepted      acceptedFrames
+	meter         feedMeter
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
 }
@@ -92,6 +94,9 @@ func (s *stream) updateDemand(now media.Instant) {
 	}
 	demand := s.combineDemand(0)
 	previous := media.Demand(s.demand.Swap(uint32(demand)))
+	if (demand &^ previous).Has(media.DemandLow) {
+		s.lowDemandedAt = now
+	}
 	if previous != 0 {
 		s.lingerUntil, s.watchedUntil = now.Add(lingerDuration), now.Add(lingerDuration)
 	}

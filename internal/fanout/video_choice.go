@@ -1,6 +1,9 @@
 package fanout
 
-import "example.com/fieldcam/internal/media"
+import (
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
+)
 
 // videoChoice is a cursor's choice between the main and the low-rate video. The agent does not announce
 // its own switches: they show in which series has the newer picture.
@@ -36,7 +39,7 @@ func (c *cursor) updatePreference(now media.Instant) {
 	switch {
 	case !c.canUseLowRate():
 		preferred, c.video.current = media.SeriesMain, media.SeriesMain
-	case c.video.isDownlinkLimited || c.needsLowRate():
+	case c.video.isDownlinkLimited || c.share.level != egress.LevelFull || c.needsLowRate():
 		preferred, c.video.limitedKeyframe = media.SeriesLow, lastKeyframe
 	case lastKeyframe > c.video.limitedKeyframe:
 		preferred = media.SeriesMain

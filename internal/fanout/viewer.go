@@ -72,7 +72,8 @@ func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request S
 	v.Unsubscribe(id)
 	s := v.hub.lockStream(request.Camera)
 	defer s.mutex.Unlock()
-	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, onReady: v.onReady}
+	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, openedAt: now, onReady: v.onReady}
+	c.share = s.getInitialShare(now, request.After != media.SeriesSequences{})
 	if request.IsOnLowRate && c.acceptsSeries(media.SeriesLow) {
 		c.video = videoChoice{current: media.SeriesLow, isDownlinkLimited: true, limitedAt: now}
 	}

@@ -33,7 +33,9 @@ type State struct {
 	// cutOffNames are the nodes that run and have no quorum.
 	cutOffNames []string
 	cutLinks    [][2]string
-	shortages   []controller.Shortage
+	// crowdedNames are the nodes with mesh.Health.ReducesFeeds.
+	crowdedNames []string
+	shortages    []controller.Shortage
 }
 
 // BuildReport returns this node's report of its subcluster, or nil if the cluster has no other.
@@ -111,8 +113,12 @@ func (m *Monitor) joinState(overview *directory.Overview, own subclusterReport, 
 	state.cutLinks = listCutLinks(self.ID, state.Nodes, m.config.Mesh.Peers())
 	states := m.config.Mesh.ListNodeStates()
 	for _, node := range nodes {
-		if peer, _ := mesh.FindState(states, node.ID); peer.Reachable && peer.Health.LacksQuorum {
+		peer, _ := mesh.FindState(states, node.ID)
+		if peer.Reachable && peer.Health.LacksQuorum {
 			state.cutOffNames = append(state.cutOffNames, node.Name)
+		}
+		if peer.Reachable && peer.Health.ReducesFeeds || node.ID == self.ID && m.config.Health().ReducesFeeds {
+			state.crowdedNames = append(state.crowdedNames, node.Name)
 		}
 	}
 	return state

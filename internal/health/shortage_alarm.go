@@ -30,10 +30,15 @@ func (m *Monitor) listShortageAlarms(state *State, role auth.Role) (alarms alarm
 	if names = slices.Compact(names); len(names) > maxNamedCount {
 		names = append(names[:maxNamedCount], fmt.Sprintf("%d more bottlenecks", len(names)-maxNamedCount))
 	}
+	var sentences []string
 	if len(names) > 0 {
-		alarms.add(true, client.AlarmShortage, "Capacity is short: %s. %s.%s",
-			strings.Join(names, "; "), effect, describeSpoolTime(state.Overview.SpoolMinutes))
+		sentences = append(sentences, fmt.Sprintf("Capacity is short: %s. %s.%s", strings.Join(names, "; "), effect, describeSpoolTime(state.Overview.SpoolMinutes)))
 	}
+	if len(state.crowdedNames) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Viewers fill the outgoing bandwidth of %s. The largest audiences get reduced video, and new viewers may have to wait.",
+			formatNodeNames(state.crowdedNames, state.Nodes)))
+	}
+	alarms.add(len(sentences) > 0, client.AlarmShortage, "%s", strings.Join(sentences, " "))
 	return alarms
 }
 

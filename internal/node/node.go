@@ -67,6 +67,7 @@ type node struct {
 	ownership *ownership.Service
 	ingest    *ingest.Service
 	shortage  *shortage.Service
+	egress    *shortage.EgressService
 	directory *directory.Directory
 	events    ingest.EventRecorder
 	devices   audit.DeviceHistories
@@ -175,6 +176,8 @@ func (n *node) getHealth() mesh.Health {
 		LacksQuorum:     !n.cluster.HasQuorum(),
 		Degraded:        n.mesh.IsDegraded(),
 		Stalling:        n.mesh.IsStalling(),
+		HasViewerQueue:  n.egress.HasViewerQueue(),
+		ReducesFeeds:    n.egress.IsReducingFeeds(),
 	}
 }
 

@@ -10,6 +10,11 @@ import { describeDecodingError, describeSound, UNSUPPORTED_CODEC_MESSAGE } from 
 const MAX_LIVE_AGE_MS = 1400;
 /** If the main thread has not removed a live mark by this age, the compositor covers it. */
 const MARK_EXPIRY_AGE_MS = 1450;
+/** @type {Record<string, string>} By the subscription's bandwidthLimit. */
+const BANDWIDTH_MESSAGES = {
+  keyframes: "Too many viewers: still pictures only",
+  refused: "Too many viewers: video starts when the server has bandwidth",
+};
 
 const decoderBudget = new DecoderBudget();
 
@@ -60,7 +65,7 @@ export class LiveFeed {
    * @returns {import("./feeds.js").FeedStatus}
    */
   getStatus() {
-    const { isOffline, endReason, gapCount, hasUnsupportedCodec } = this.#subscription;
+    const { isOffline, endReason, gapCount, hasUnsupportedCodec, bandwidthLimit = "" } = this.#subscription;
     const earliestCapture = this.#player.picture?.earliestCapture ?? -Infinity;
     const age = Math.max(0, readClock() - earliestCapture);
     const sound = describeSound(this.#playout.audio);
@@ -69,7 +74,7 @@ export class LiveFeed {
       const detail = `${hasUnsupportedCodec ? "No H.265 decoder · " : ""}${sound}Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`;
       return { mark: "live", warning: "", detail, liveUntil: earliestCapture + MARK_EXPIRY_AGE_MS };
     }
-    const cause = endReason || describeDecodingError(this.#player) || (isOffline ? "Camera offline" : "")
+    const cause = endReason || describeDecodingError(this.#player) || (isOffline ? "Camera offline" : "") || BANDWIDTH_MESSAGES[bandwidthLimit]
       || (hasUnsupportedCodec && !this.#subscription.isOnLowRate ? UNSUPPORTED_CODEC_MESSAGE : "");
     const ageText = age < Infinity ? `Picture is ${formatDuration(age)} old` : "";
     const warning = [cause, ageText].filter(Boolean).join("\n") || "Waiting for video";

@@ -25,6 +25,7 @@ const DEFAULT_SOURCE_DELAY_MS = 300;
  * @property {number} sourceDelayMs
  * @property {boolean} isOffline
  * @property {boolean} [hasUnsupportedCodec] The node withholds the main video, because options.codecs lacks its codec.
+ * @property {string} [bandwidthLimit] "keyframes" or "refused" while the node lacks the bandwidth for this feed.
  * @property {string} endReason Why the node refused or ended the subscription, or empty.
  */
 
@@ -98,6 +99,7 @@ export class LiveViewer {
   /** @param {Subscription} subscription */
   #sendSubscribe(subscription) {
     subscription.isOffline = subscription.hasUnsupportedCodec = false;
+    subscription.bandwidthLimit = undefined;
     subscription.sourceDelayMs = DEFAULT_SOURCE_DELAY_MS;
     this.#sendFeedRequest("subscribe", subscription);
   }
@@ -146,7 +148,7 @@ export class LiveViewer {
     if (series.isDecodable) subscription.onFrame(frame);
   }
 
-  /** @param {{type: string, subscription: number, offline?: boolean, unsupported_codec?: string, delay_ms?: number, message: string, node: number, addresses?: string[]}} notice */
+  /** @param {{type: string, subscription: number, offline?: boolean, unsupported_codec?: string, bandwidth_limit?: string, delay_ms?: number, message: string, node: number, addresses?: string[]}} notice */
   #handleNotice(notice) {
     const subscription = this.#subscriptions.get(notice.subscription);
     if (notice.type === "addresses") {
@@ -160,6 +162,7 @@ export class LiveViewer {
     } else if (notice.type === "state" && subscription) {
       subscription.isOffline = notice.offline ?? false;
       subscription.hasUnsupportedCodec = notice.unsupported_codec !== undefined;
+      subscription.bandwidthLimit = notice.bandwidth_limit;
     } else if (notice.type === "source_delay" && subscription) {
       subscription.sourceDelayMs = notice.delay_ms ?? 0;
     } else if (notice.type === "ended" && subscription) {

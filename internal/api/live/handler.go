@@ -80,6 +80,7 @@ type Handler struct {
 	standbyConnections prometheus.Gauge
 	standbyCandidates  atomic.Pointer[standbyCandidates]
 	feedCount          atomic.Int64
+	takenBytes         atomic.Int64
 
 	// mutex guards sessions, and is never held together with another.
 	mutex    sync.Mutex

@@ -1,8 +1,6 @@
 package live
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/api/live/protocol"
@@ -23,11 +21,8 @@ func (h *Handler) MoveViewers(target mesh.NodeID, feedCount int) (movedCount int
 	if node.ID == 0 || !isServingViewers(node) {
 		return 0
 	}
-	h.mutex.Lock()
-	sessions := slices.Collect(maps.Keys(h.sessions))
-	h.mutex.Unlock()
 	now := media.Now()
-	for _, s := range sessions {
+	for _, s := range h.listSessions() {
 		if movedCount >= feedCount {
 			break
 		}

@@ -33,12 +33,16 @@ const (
 
 // feed is one subscription, with the state that the viewer was last told.
 type feed struct {
-	camera  media.CameraID
-	offline bool
-	// unsupportedCodec is protocol.Notice.UnsupportedCodec.
-	unsupportedCodec string
+	camera media.CameraID
+	state  feedState
 	// admitFrame is from Access.NewFrameFilter, or nil.
 	admitFrame func(*media.Frame) bool
+}
+
+// feedState has the fields of a protocol.NoticeState.
+type feedState struct {
+	isOffline                        bool
+	unsupportedCodec, bandwidthLimit string
 }
 
 // session is one connection.
@@ -68,7 +72,7 @@ type session struct {
 	addresses, standbyAddresses            []string
 	standby                                standbyState
 	followsMoves                           bool
-	nextMoveAt                             media.Instant
+	nextMoveAt, nextRefusalRedirectAt      media.Instant
 	refreshedAt, noticesDueAt, ackDeadline media.Instant
 	// redirectAt is media.Never while this node can serve every feed.
 	redirectAt media.Instant
@@ -184,6 +188,7 @@ func (s *session) queueFrames(now media.Instant) {
 			s.probeCapacity(now)
 			break
 		}
+		s.handler.takenBytes.Add(int64(len(item.Frame.Payload)))
 		sourceDelay := item.SourceDelay.Duration()
 		if item.HasNewSourceDelay {
 			s.writer.writeNotice(protocol.Notice{
@@ -308,11 +313,14 @@ func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
 // next heartbeat may be.
 func (s *session) writeNotices(now media.Instant) time.Duration {
 	for id, f := range s.feeds {
-		if offline, codec := s.viewer.IsOffline(id), s.viewer.FindUnsupportedCodec(id); offline != f.offline || codec != f.unsupportedCodec {
-			f.offline, f.unsupportedCodec = offline, codec
-			s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeState, Subscription: id, Offline: offline, UnsupportedCodec: codec})
+		if state := (feedState{s.viewer.IsOffline(id), s.viewer.FindUnsupportedCodec(id), getBandwidthLimit(s.viewer.GetLevel(id))}); state != f.state {
+			f.state = state
+			s.writer.writeNotice(protocol.Notice{
+				Type: protocol.NoticeState, Subscription: id, Offline: state.isOffline, UnsupportedCodec: state.unsupportedCodec, BandwidthLimit: state.bandwidthLimit,
+			})
 		}
 	}
+	s.redirectRefusedViewer(now)
 	s.checkRedirect(now)
 	if now.Sub(s.refreshedAt) >= refreshInterval {
 		s.refreshAccess(now)

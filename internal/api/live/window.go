@@ -43,6 +43,9 @@ type window struct {
 	outstanding           []ackRequest
 	minRoundTrip          time.Duration
 	lastAckAt             media.Instant
+	// lastRead and lastQueueDelay are from the last ack.
+	lastRead       transfer
+	lastQueueDelay time.Duration
 	// wasIdle becomes the next request's followsIdle.
 	wasIdle bool
 }
@@ -81,6 +84,20 @@ func (w *window) addAckRequest(now media.Instant) {
 	w.outstanding = append(w.outstanding, w.lastRequest)
 }
 
+// addRead keeps in lastRead about the last ackInterval, however often the viewer acks.
+func (w *window) addRead(read transfer) {
+	if kept := min(ackInterval-read.duration, w.lastRead.duration); kept > 0 {
+		read.byteCount += w.lastRead.byteCount * int64(kept) / int64(w.lastRead.duration)
+		read.duration += kept
+	}
+	w.lastRead = read
+}
+
+// getReadRate returns the bytes per second that the viewer has lately read. It falls while an ack is overdue.
+func (w *window) getReadRate(now media.Instant) float64 {
+	return float64(w.lastRead.byteCount) / max(w.lastRead.duration, ackInterval, now.Sub(w.lastAckAt)-ackInterval).Seconds()
+}
+
 // handleAck resizes the window from the round trip of the oldest request, and returns what the
 // viewer has read since the previous one. It returns false if there is no request.
 func (w *window) handleAck(now media.Instant) (transfer, bool) {
@@ -100,6 +117,7 @@ func (w *window) handleAck(now media.Instant) (transfer, bool) {
 	}
 	wasQueued := request.sentAt.Add(w.minRoundTrip) < w.lastAckAt
 	read := transfer{byteCount: request.offset - w.ackedBytes, duration: now.Sub(w.lastAckAt), isSaturated: wasQueued || !request.followsIdle}
-	w.ackedBytes, w.lastAckAt = request.offset, now
+	w.ackedBytes, w.lastAckAt, w.lastQueueDelay = request.offset, now, roundTrip-w.minRoundTrip
+	w.addRead(read)
 	return read, true
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -63,6 +64,9 @@ func (f *Feed) FollowFrames(ctx context.Context, handleFrame func(*fanout.Item) 
 			checkAt = now.Add(CheckInterval)
 			if err := f.CheckAccessAndHealth(); err != nil {
 				return err
+			}
+			if viewer.GetLevel(0) == egress.LevelRefused {
+				return errors.New("this node lacks the outgoing bandwidth for another viewer")
 			}
 		}
 		if item, found := viewer.TakeItem(now); !found {

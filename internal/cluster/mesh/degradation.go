@@ -15,6 +15,9 @@ const (
 	// reportAfterTicks consecutive slow ticks start a report, which lasts for reportTicks after the last one.
 	reportAfterTicks = 4
 	reportTicks      = 100
+	// viewerQueueReportTicks replaces reportAfterTicks for a peer with Health.HasViewerQueue. It drains its queue within that time,
+	// while a report would send its viewers to fill the next node's port.
+	viewerQueueReportTicks = 30
 	// In the last loadProbeTicks of a report the peer gets a normal node's traffic, because a slow port is
 	// fast while it is idle. The probe goes on while it has a backlog, which grows slowly at a port just below the load.
 	loadProbeTicks = 20
@@ -23,6 +26,7 @@ const (
 // slownessReport is this node's classification of one peer.
 type slownessReport struct {
 	slowTicks, remainingTicks int
+	hasViewerQueue            bool
 }
 
 func (r *slownessReport) observeTick(isSlow, hasBacklog bool) {
@@ -32,7 +36,7 @@ func (r *slownessReport) observeTick(isSlow, hasBacklog bool) {
 	if r.slowTicks++; !isSlow {
 		r.slowTicks = 0
 	}
-	if r.slowTicks >= reportAfterTicks {
+	if r.slowTicks >= reportAfterTicks && !r.hasViewerQueue || r.slowTicks >= viewerQueueReportTicks {
 		r.remainingTicks = reportTicks
 	}
 }
@@ -73,6 +77,12 @@ func isSlowRoundTrip(roundTrips []time.Duration, index int, margin time.Duration
 	return roundTrips[index] > margin+slowFactor*others[(len(others)-1)/2]
 }
 
+func (p *peer) getHealth() Health {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.detector.latest.Health
+}
+
 // classifyPeers advances the report on each reachable peer by one tick, and returns the reported ones.
 func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 	roundTrips, isLaneSlower := make([]time.Duration, len(reachable)), make([]bool, len(reachable))
@@ -83,6 +93,7 @@ func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 		roundTrips[index], isLaneSlower[index] = max(heartbeatRoundTrip, laneRoundTrip, baseRoundTrip)-baseRoundTrip, laneRoundTrip > heartbeatRoundTrip
 	}
 	for index, p := range reachable {
+		p.slowness.hasViewerQueue = p.getHealth().HasViewerQueue
 		sentBytes := p.recentSentBytes.Swap(0)
 		hasBacklog := isLaneSlower[index] && isSlowRoundTrip(roundTrips, index, 0)
 		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index, slowMargin), hasBacklog); p.slowness.isActive() {

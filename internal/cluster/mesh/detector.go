@@ -13,6 +13,8 @@ import (
 const (
 	lateAfterTicks    = 2
 	suspectAfterTicks = 5
+	// viewerQueueTicks is added to both for a peer with Health.HasViewerQueue, whose heartbeats wait behind a crowd's keyframes.
+	viewerQueueTicks = 2
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
 	reconnectAfterTicks = 40
@@ -56,7 +58,7 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 		d.reset()
 		d.member.Process = process
 	}
-	hasChanged := d.silentTicks > lateAfterTicks || received.Health != d.latest.Health ||
+	hasChanged := d.isLate() || received.Health != d.latest.Health ||
 		!slices.Equal(received.Reaches, d.latest.Reaches) || !slices.Equal(received.SlowPeers, d.latest.SlowPeers) ||
 		!slices.Equal(received.LatePeers, d.latest.LatePeers)
 	if received.EchoProcess == self && received.EchoSentAt != d.latest.EchoSentAt {
@@ -82,7 +84,16 @@ func (d *Detector) getSuspectTicks() int {
 	if d.isInOtherDomain {
 		roundTrip = max(roundTrip, min(d.roundTrip, maxQueuedRoundTrip))
 	}
-	return suspectAfterTicks + int(roundTrip/heartbeatInterval)
+	return suspectAfterTicks + int(roundTrip/heartbeatInterval) + d.getQueueTicks()
+}
+
+func (d *Detector) isLate() bool { return d.silentTicks > lateAfterTicks+d.getQueueTicks() }
+
+func (d *Detector) getQueueTicks() int {
+	if d.latest.Health.HasViewerQueue {
+		return viewerQueueTicks
+	}
+	return 0
 }
 
 // FillEcho sets the echo fields of the next heartbeat to the peer.
@@ -114,7 +125,7 @@ func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (medi
 func (d *Detector) GetState(isConnected bool) PeerState {
 	return PeerState{
 		Member: d.member, Reachable: isConnected && d.silentTicks <= d.getSuspectTicks(), Health: d.latest.Health, Reaches: d.latest.Reaches,
-		slowPeers: d.latest.SlowPeers, LatePeers: d.latest.LatePeers, IsLate: d.silentTicks > lateAfterTicks,
+		slowPeers: d.latest.SlowPeers, LatePeers: d.latest.LatePeers, IsLate: d.isLate(),
 	}
 }
 

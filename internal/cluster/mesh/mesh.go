@@ -57,6 +57,7 @@ type Mesh struct {
 	isDegraded, isStalling atomic.Bool
 	load                   atomic.Pointer[Load]
 	pauseMs                atomic.Uint32
+	sentBytes              atomic.Int64
 	// stallTime is a time.Duration.
 	stallTime atomic.Int64
 	// isViewStale is set when an input of view has changed that is not the state of a link.

@@ -128,7 +128,7 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	if p.isNeededByPeer = received.NeedsLink; p.isNeededByPeer {
 		p.peerIdleTicks = 0
 	}
-	wasLate := p.detector.silentTicks > lateAfterTicks
+	wasLate := p.detector.isLate()
 	// Among many nodes, some peer's lists change all the time. Those of a link on demand decide no takeover, and wait for the tick.
 	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received) && (p.role.isPermanent || wasLate)
 	p.clock.Store(p.detector.clock)

@@ -39,6 +39,10 @@ type Health struct {
 	Degraded bool `cbor:",omitempty"`
 	// Stalling is set while the node's process pauses far more than enough others of its subcluster. It stays in service.
 	Stalling bool `cbor:",omitempty"`
+	// HasViewerQueue is set while the node's viewers cause a queue at its port, or would without a limit.
+	HasViewerQueue bool `cbor:",omitempty"`
+	// ReducesFeeds is set once that limit has kept feeds below their full rate for several seconds.
+	ReducesFeeds bool `cbor:",omitempty"`
 }
 
 // IsWritable reports whether the node's store accepts frames.

@@ -106,7 +106,8 @@ type NoticeType string
 const (
 	// NoticeAddresses gives the base URLs of the cluster's nodes.
 	NoticeAddresses NoticeType = "addresses"
-	// NoticeState says whether a subscription's camera is offline, and whether its main video is in a codec that the viewer did not name.
+	// NoticeState says whether a subscription's camera is offline, whether its main video is in a codec that the viewer did not name,
+	// and whether the node lacks the bandwidth for it.
 	NoticeState NoticeType = "state"
 	// NoticeSourceDelay gives the media.SourceDelay of a subscription's following frames. Until one comes, it is the default.
 	NoticeSourceDelay NoticeType = "source_delay"
@@ -135,4 +136,14 @@ type Notice struct {
 	Node         uint16     `json:"node,omitempty"`
 	// UnsupportedCodec is the name of a media.VideoCodec.
 	UnsupportedCodec string `json:"unsupported_codec,omitempty"`
+	// BandwidthLimit is BandwidthKeyframes, BandwidthRefused or empty.
+	BandwidthLimit string `json:"bandwidth_limit,omitempty"`
 }
+
+// What a subscription gets while its node lacks the outgoing bandwidth for every viewer's low rate.
+const (
+	// BandwidthKeyframes is only the keyframes of the video.
+	BandwidthKeyframes = "keyframes"
+	// BandwidthRefused is nothing, until there is room.
+	BandwidthRefused = "refused"
+)

@@ -1,0 +1,153 @@
+// Package egress finds out when viewers fill a node's outgoing bandwidth, and how much of it they may use.
+//
+// Regulator is a state machine: it does no I/O, takes the time as a parameter and is not safe for concurrent use. It needs
+// only its own node's measurements. The package imports media. docs/shortage.md describes the mechanism.
+package egress
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Interval is the time between two calls of Regulator.Update that have delays.
+const Interval = 50 * time.Millisecond
+
+const (
+	// cutInterval lets one cut show in the viewers' acks before the next. Each leaves at most cutRatio of a known capacity.
+	cutInterval = 400 * time.Millisecond
+	cutRatio    = 0.87
+	// paceRatio of the capacity is used at most, and viewers get at least minViewerShare of that.
+	paceRatio      = 0.85
+	minViewerShare = 0.5
+	// fullRateRatio and lowRateRatio are the parts of the pace that the mean rates may fill. The rest absorbs keyframes and joins.
+	fullRateRatio = 0.8
+	lowRateRatio  = 0.95
+	// confirmationDuration is the age of a limit below which it takes no frames from a viewer, and refuses none.
+	confirmationDuration = 2 * time.Second
+	// minLimitDuration keeps a limit that only smooths the keyframes of a crowd.
+	minLimitDuration = 10 * time.Second
+	// The capacity doubles in growthPeriod without a queue. Any sign of one suspends that for growthPause, which exceeds a usual GOP.
+	growthPeriod = 16 * time.Second
+	growthPause  = 2500 * time.Millisecond
+	// noEffectDuration of cuts that do not end a delay shows that it has another cause. It is then ignored for a time that doubles.
+	noEffectDuration  = 3 * time.Second
+	minIgnoreDuration = 10 * time.Second
+	maxIgnoreDuration = 160 * time.Second
+	// peakSampleCount is the number of samples whose highest throughput is taken for the capacity.
+	peakSampleCount = int(500 * time.Millisecond / Interval)
+)
+
+// Limit is what a node's viewers may use, in bytes per second. The zero value is no limit.
+type Limit struct {
+	// Pace is the highest rate over a few milliseconds.
+	Pace float64
+	// FullRateBudget is the mean rate up to which feeds get their main video.
+	FullRateBudget float64
+	// LowRateBudget is the mean rate up to which feeds get every frame of their low rate, and new ones are admitted.
+	LowRateBudget float64
+}
+
+// Regulator estimates the capacity of one node's outgoing bandwidth. The zero value is ready for use.
+type Regulator struct {
+	signal      signal
+	throughputs [peakSampleCount]float64
+	sampleCount int
+
+	// capacity is in bytes per second, for viewers and mesh together. It is zero without a limit.
+	capacity float64
+	// cutCapacity is its value after the last cut, and previousCapacity before the first cut of the current congestion.
+	cutCapacity, previousCapacity float64
+	limitedAt, cutAt, delayedAt   media.Instant
+	// congestedAt is the first cut of the current congestion, or zero.
+	congestedAt media.Instant
+	// grownDuration is the time without a queue since the last cut, up to updatedAt.
+	grownDuration          time.Duration
+	updatedAt, burstsUntil media.Instant
+
+	ignoreUntil    media.Instant
+	ignoreDuration time.Duration
+}
+
+// IsLimiting reports whether the last Update returned a limit.
+func (r *Regulator) IsLimiting() bool { return r.capacity > 0 }
+
+// HasViewerQueue reports whether there is a limit, or the viewers' bursts have lately shown that there may soon be one.
+func (r *Regulator) HasViewerQueue() bool {
+	return r.updatedAt >= r.ignoreUntil && (r.IsLimiting() || r.updatedAt < r.burstsUntil)
+}
+
+// Update returns the limit until its next call.
+func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
+	r.throughputs[r.sampleCount%peakSampleCount] = sample.ViewerRate + sample.MeshRate
+	r.sampleCount++
+	isDelayed, isCongested := r.signal.classifySample(now, &sample)
+	switch {
+	case now < r.ignoreUntil || !isDelayed:
+		r.congestedAt = 0
+		r.raiseCapacity(now, &sample)
+	case r.congestedAt != 0 && now.Sub(r.congestedAt) > noEffectDuration:
+		r.undoCuts(now)
+	default:
+		// While the mesh takes more than the viewers, the limits of unwatched cameras come first.
+		if r.delayedAt = now; isCongested && sample.ViewerRate > sample.MeshRate && now.Sub(r.cutAt) >= cutInterval {
+			r.cutCapacityToThroughput(now)
+		}
+	}
+	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && sample.PeerDelay > delayThreshold/2 && !sample.WasPaused {
+		r.burstsUntil = now.Add(minLimitDuration)
+	}
+	if !r.IsLimiting() {
+		return Limit{}
+	}
+	pace := r.getPace(sample.MeshRate)
+	limit := Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, LowRateBudget: lowRateRatio * pace}
+	if now.Sub(r.limitedAt) < confirmationDuration {
+		limit.LowRateBudget = math.Inf(1)
+	}
+	return limit
+}
+
+func (r *Regulator) getPace(meshRate float64) float64 {
+	return max(paceRatio*r.capacity-meshRate, minViewerShare*paceRatio*r.capacity)
+}
+
+func (r *Regulator) cutCapacityToThroughput(now media.Instant) {
+	capacity := slices.Max(r.throughputs[:])
+	switch {
+	case !r.IsLimiting():
+		r.limitedAt, r.congestedAt, r.previousCapacity = now, now, 0
+	case r.congestedAt == 0:
+		// The acks do not yet cover the congestion, and the port has just carried about the capacity.
+		r.congestedAt, r.previousCapacity, capacity = now, r.capacity, cutRatio*r.capacity
+	default:
+		capacity = min(capacity, cutRatio*r.capacity)
+	}
+	r.capacity, r.cutCapacity, r.cutAt, r.grownDuration = capacity, capacity, now, 0
+}
+
+func (r *Regulator) undoCuts(now media.Instant) {
+	if now.Sub(r.ignoreUntil) > maxIgnoreDuration {
+		r.ignoreDuration = 0
+	}
+	r.ignoreDuration = min(max(2*r.ignoreDuration, minIgnoreDuration), maxIgnoreDuration)
+	r.ignoreUntil, r.congestedAt = now.Add(r.ignoreDuration), 0
+	r.capacity, r.cutCapacity = r.previousCapacity, r.previousCapacity
+}
+
+// raiseCapacity grows slowly near the known capacity, and then ever faster. The limit ends when it is twice the demand.
+func (r *Regulator) raiseCapacity(now media.Instant, sample *Sample) {
+	if !r.IsLimiting() {
+		return
+	}
+	if now.Sub(r.delayedAt) > growthPause {
+		r.grownDuration += now.Sub(r.updatedAt)
+	}
+	progress := float64(r.grownDuration) / float64(growthPeriod)
+	r.capacity = r.cutCapacity * (1 + progress*progress*progress)
+	if now.Sub(r.cutAt) > minLimitDuration && r.getPace(sample.MeshRate) > 2*sample.Demand {
+		r.capacity = 0
+	}
+}

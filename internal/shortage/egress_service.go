@@ -1,0 +1,150 @@
+package shortage
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	// idleEgressInterval replaces egress.Interval while the viewers cannot be the cause of a congestion.
+	idleEgressInterval = 250 * time.Millisecond
+	// maxEgressLateness is the lateness of an update that shows a pause of the process.
+	maxEgressLateness = 40 * time.Millisecond
+	// rateTimeConstant smooths the rates that are computed from byte counts.
+	rateTimeConstant = 500 * time.Millisecond
+	// egressAlarmDelay is how long feeds must be reduced before IsReducingFeeds reports it.
+	egressAlarmDelay = 5 * time.Second
+)
+
+// EgressConfig configures an EgressService. Every field is required.
+type EgressConfig struct {
+	Mesh *mesh.Mesh
+	// GetViewerBytes returns the bytes sent so far to all viewers, and to those that MeasureDelivery covers.
+	GetViewerBytes  func() (total, measured int64)
+	MeasureDelivery func(media.Instant) egress.Delivery
+	DivideBandwidth func(media.Instant, egress.Limit) egress.Division
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// EgressService runs an egress.Regulator for one node's viewers.
+type EgressService struct {
+	config                          EgressConfig
+	pace                            prometheus.Gauge
+	feedCounts                      *prometheus.GaugeVec
+	hasViewerQueue, isReducingFeeds atomic.Bool
+
+	// Only Run touches these.
+	regulator                            egress.Regulator
+	meshRate, viewerRate, unmeasuredRate rateMeter
+	division                             egress.Division
+	// fullRateAt is when every feed last had its full rate.
+	fullRateAt media.Instant
+}
+
+// rateMeter smooths the growth of a counter, in units per second.
+type rateMeter struct {
+	count int64
+	rate  float64
+}
+
+func (m *rateMeter) observeCount(count int64, elapsed time.Duration) float64 {
+	weight := 1 - math.Exp(-float64(elapsed)/float64(rateTimeConstant))
+	m.rate += weight * (float64(count-m.count)/elapsed.Seconds() - m.rate)
+	m.count = count
+	return m.rate
+}
+
+// NewEgressService returns an EgressService that limits nothing.
+func NewEgressService(config EgressConfig) *EgressService {
+	factory := promauto.With(config.Registerer)
+	return &EgressService{
+		config: config,
+		pace: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "fieldcam_live_limit_bytes_per_second", Help: "The part of this node's outgoing bandwidth that viewers may use. It is 0 without a limit.",
+		}),
+		feedCounts: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "fieldcam_live_limited_feeds", Help: "Feeds that this node reduces or refuses for lack of outgoing bandwidth.",
+		}, []string{"level"}),
+	}
+}
+
+// HasViewerQueue returns the latest result of egress.Regulator.HasViewerQueue.
+func (s *EgressService) HasViewerQueue() bool { return s.hasViewerQueue.Load() }
+
+// IsReducingFeeds reports whether feeds have been below their full rate for several seconds.
+func (s *EgressService) IsReducingFeeds() bool { return s.isReducingFeeds.Load() }
+
+// Run updates the limit until ctx ends.
+func (s *EgressService) Run(ctx context.Context) error {
+	interval := idleEgressInterval
+	for updatedAt := media.Now(); ; {
+		sleptAt := media.Now()
+		if wait.Sleep(ctx, interval) != nil {
+			return nil
+		}
+		now := media.Now()
+		interval, updatedAt = s.updateLimit(now, now.Sub(updatedAt), now.Sub(sleptAt) > interval+maxEgressLateness), now
+	}
+}
+
+// updateLimit returns the time until its next call.
+func (s *EgressService) updateLimit(now media.Instant, elapsed time.Duration, wasPaused bool) time.Duration {
+	totalBytes, measuredBytes := s.config.GetViewerBytes()
+	sample := egress.Sample{
+		MeshRate:   s.meshRate.observeCount(s.config.Mesh.GetSentBytes(), elapsed),
+		ViewerRate: s.unmeasuredRate.observeCount(totalBytes-measuredBytes, elapsed),
+		Demand:     s.division.Demand, WasPaused: wasPaused,
+	}
+	wasLimiting := s.regulator.IsLimiting()
+	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.
+	isMeasuring := 2*s.viewerRate.observeCount(totalBytes, elapsed) > sample.MeshRate || wasLimiting
+	if isMeasuring {
+		s.measureQueues(now, &sample)
+	}
+	limit := s.regulator.Update(now, sample)
+	if wasLimiting || s.regulator.IsLimiting() {
+		s.division = s.config.DivideBandwidth(now, limit)
+		s.pace.Set(limit.Pace)
+		for level := egress.LevelLowRate; level < egress.LevelCount; level++ {
+			s.feedCounts.WithLabelValues(level.String()).Set(float64(s.division.FeedCounts[level]))
+		}
+	}
+	if wasLimiting != s.regulator.IsLimiting() {
+		s.config.Logger.Info("the limit on viewers' bandwidth changed", "mbit_s", math.Round(limit.Pace*8/1e6))
+	}
+	s.hasViewerQueue.Store(s.regulator.HasViewerQueue())
+	if !s.division.ReducesFeeds() {
+		s.fullRateAt = now
+	}
+	s.isReducingFeeds.Store(now.Sub(s.fullRateAt) >= egressAlarmDelay)
+	if isMeasuring {
+		return egress.Interval
+	}
+	return idleEgressInterval
+}
+
+func (s *EgressService) measureQueues(now media.Instant, sample *egress.Sample) {
+	delivery := s.config.MeasureDelivery(now)
+	sample.ViewerRate += delivery.BytesPerSecond
+	sample.ViewerDelay, sample.ViewerCount = delivery.Delay, delivery.ConnectionCount
+	peers := s.config.Mesh.MeasureCongestion()
+	if len(peers) == 0 {
+		return
+	}
+	sample.PeerDelay, sample.HasMeshBacklog = math.MaxInt64, true
+	for _, peer := range peers {
+		sample.PeerDelay, sample.HasMeshBacklog = min(sample.PeerDelay, peer.Delay), sample.HasMeshBacklog && peer.HasBacklog
+	}
+}
