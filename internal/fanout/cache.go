@@ -61,6 +61,7 @@ type cache struct {
 	newestPicture media.Instant
 	// codec is that of the last video frame appended.
 	codec media.VideoCodec
+	head  headState
 }
 
 // byteRate returns the bytes per second of the cached frames. An entry's own size stands for its headers.

@@ -56,6 +56,8 @@ func (s *stream) handleSubscribe(now media.Instant, from mesh.NodeID, request *r
 			renewed.lastSent[series] = max(last, previous.lastSent[series])
 		case last < s.caches[series].skippedUntil && (s.upstream == nil || s.upstream.node != from):
 			s.fetchAgain(series)
+		case series == media.SeriesMain && (s.upstream == nil || s.upstream.node != from):
+			s.restoreHeadFor(last)
 		}
 	}
 	*previous = renewed
@@ -80,6 +82,9 @@ func (s *stream) serveDownstream(d *downstream) {
 		if d.omittedSeries.Contains(series) || !s.isOwned() && d.lastSent[series] < s.caches[series].skippedUntil {
 			continue
 		}
+		if cached := &s.caches[series]; cached.head != headNotNeeded && cached.lacksHeadFor(d.lastSent[series]) {
+			continue // The subscriber would ignore the earlier frames after these.
+		}
 		unsent := s.caches[series].entriesAfter(d.lastSent[series])
 		for index := range unsent {
 			next := &unsent[index]
@@ -97,7 +102,7 @@ func (s *stream) serveDownstream(d *downstream) {
 	if s.isOffline() {
 		answer.recordType = recordOffline
 	}
-	if !s.isLoading() && d.sentState != answer.recordType && transport.Send(d.node, mesh.KindFanout, answer.appendHeader(nil)) {
+	if !s.isLoading() && s.caches[media.SeriesMain].head != headReading && d.sentState != answer.recordType && transport.Send(d.node, mesh.KindFanout, answer.appendHeader(nil)) {
 		d.sentState = answer.recordType
 	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// CacheBytes limits the cached frames of all cameras. At 1.5 Mbit/s in 2 s GOPs, an owned camera
 	// needs about 200 kB on average and a watched one 400 kB. Unwatched cameras are evicted first.
 	CacheBytes int64
+	// ReadGOP, unless it is nil, reads the evicted part of a GOP of a camera that this node owns. Only Run calls it.
+	ReadGOP GOPReader
 	// OnDemandChange, unless it is nil, is called after the result of Hub.Demand has changed. It must not block or call the Hub.
 	OnDemandChange func(media.CameraID)
 	// OnViewerWaiting, unless it is nil, is called on another member of a camera that has viewers, about once a second while the
@@ -66,6 +68,7 @@ type Hub struct {
 	tickCount int
 	sources   sourceHealth
 	pacer     pacer
+	gopReads  chan gopRead
 	// cutoffs is nil while the viewers' bandwidth has no limit.
 	cutoffs atomic.Pointer[cutoffs]
 
@@ -91,6 +94,9 @@ func New(config Config) (*Hub, error) {
 		config.Now = media.Now
 	}
 	h := &Hub{config: config, self: config.Mesh.Self().Node, routes: map[media.CameraID]route{}}
+	if config.ReadGOP != nil {
+		h.gopReads = make(chan gopRead, maxQueuedGOPReads)
+	}
 	h.sources.unfitUntil = map[mesh.NodeID]media.Instant{}
 	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
 	// A member may still hold the subscription IDs of this node's previous process.
@@ -179,8 +185,13 @@ func (h *Hub) CheckHealth() error {
 	}
 }
 
-// Run renews and expires subscriptions and cached frames until ctx ends.
+// Run renews and expires subscriptions and cached frames, and reads evicted GOPs, until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range gopReaderCount {
+		readers.Go(func() { h.readGOPs(ctx) })
+	}
 	ticker := time.NewTicker(sourceCheckInterval)
 	defer ticker.Stop()
 	for checkCount := 1; ; checkCount++ {

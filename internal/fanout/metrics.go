@@ -8,13 +8,14 @@ import (
 )
 
 type metrics struct {
-	cursors         prometheus.Gauge
-	staleFrames     prometheus.Counter
-	evictedFrames   prometheus.Counter
-	gaps            prometheus.Counter
-	rateSwitches    prometheus.Counter
-	resubscriptions prometheus.Counter
-	sourceChanges   prometheus.Counter
+	cursors                  prometheus.Gauge
+	staleFrames              prometheus.Counter
+	evictedFrames            prometheus.Counter
+	gaps                     prometheus.Counter
+	rateSwitches             prometheus.Counter
+	resubscriptions          prometheus.Counter
+	sourceChanges            prometheus.Counter
+	gopReads, failedGOPReads prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) metrics {
@@ -35,6 +36,8 @@ func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) met
 		gaps:            newCounter("gaps_total", "Gaps reported to viewers, whether the camera or a slow viewer skipped frames."),
 		rateSwitches:    newCounter("rate_switches_total", "Changes between main and low-rate video in the feeds of viewers."),
 		resubscriptions: newCounter("resubscriptions_total", "Upstream subscriptions restarted after lost frames."),
+		gopReads:        newCounter("gop_reads_total", "GOPs read from the store for a viewer, because the cache lacked their start."),
+		failedGOPReads:  newCounter("failed_gop_reads_total", "Such reads that failed or found their queue full. The viewer waited for a keyframe."),
 		sourceChanges:   newCounter("source_changes_total", "Upstream subscriptions moved to another member of their camera."),
 	}
 }

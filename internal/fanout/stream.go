@@ -21,8 +21,8 @@ const (
 	lastPictureDuration = time.Minute
 	// maxStreamBytes limits the cache of one series. A viewer who joins a longer GOP waits for the next.
 	maxStreamBytes = 16 << 20
-	// unwatchedPercent is the cache usage above which unwatched cameras are evicted.
-	unwatchedPercent = 60
+	// recentDuration is the time in which a frame is committed to the store, or taken by the viewer for whom it was fetched.
+	recentDuration = time.Second
 	// shortHistoryPercent is the cache usage above which the history is half as long.
 	shortHistoryPercent = 65
 )
@@ -124,6 +124,9 @@ func (s *stream) appendEntry(added entry) {
 	cached.appendEntry(added)
 	s.meter.observeEntry(&added)
 	s.hub.cachedBytes.Add(added.size())
+	if cached.head != headNotNeeded {
+		s.advanceHead(cached)
+	}
 	s.serveDownstreams()
 	s.trimCache(added.arrivedAt, cached)
 	s.wakeCursors()
@@ -139,11 +142,7 @@ func (s *stream) wakeCursors() {
 func (s *stream) trimCache(now media.Instant, cached *cache) {
 	watched := s.loadDemand() != 0 || now < s.watchedUntil
 	keepsHistory := watched || now < s.lingerUntil
-	limit, minEntryCount := s.hub.config.CacheBytes, 1
-	if !watched {
-		limit, minEntryCount = limit*unwatchedPercent/100, 0
-	}
-	for len(cached.entries) > 0 {
+	for len(cached.entries) > 0 && cached.head != headReading {
 		oldest := &cached.entries[0]
 		// Only the current GOP's keyframe, and with it the frames after it, outlasts the history.
 		var retention time.Duration
@@ -153,14 +152,31 @@ func (s *stream) trimCache(now media.Instant, cached *cache) {
 			if retention = historyDuration; s.hub.cachedBytes.Load() > s.hub.config.CacheBytes*shortHistoryPercent/100 {
 				retention /= 2
 			}
+		} else if oldest.Sequence > cached.lastKeyframe {
+			retention = recentDuration // The rest of this GOP can be read from the store, and these frames not yet.
 		}
 		if now.Sub(oldest.arrivedAt) < retention || watched && startsWithRecentLowRateGOP(cached.entries, now.Add(-retention)) {
-			if len(cached.entries) <= minEntryCount || cached.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
+			limit := s.hub.config.CacheBytes * getEvictionPercent(watched, now.Sub(oldest.arrivedAt) < recentDuration) / 100
+			if watched && len(cached.entries) == 1 || cached.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
 				return
 			}
 			s.hub.metrics.evictedFrames.Inc()
 		}
 		s.hub.cachedBytes.Add(-cached.dropOldest())
+	}
+}
+
+// getEvictionPercent returns the cache usage above which a frame is evicted.
+func getEvictionPercent(isWatched, isRecent bool) int64 {
+	switch {
+	case isWatched && isRecent:
+		return 100
+	case isWatched:
+		return 90
+	case isRecent:
+		return 80
+	default:
+		return 60
 	}
 }
 

@@ -85,6 +85,8 @@ func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request S
 		lacksHistory := len(s.cursors) == 1 && cached.startsAfterSuccessorOf(last)
 		if c.acceptsSeries(series) && (lacksHistory || cached.hasSkippedFramesFor(last)) {
 			s.fetchAgain(series)
+		} else if series == media.SeriesMain {
+			s.restoreHeadFor(last)
 		}
 	}
 	c.updatePreference(now)

@@ -14,6 +14,7 @@ func (n *node) buildFanout() (err error) {
 	if n.hub, err = fanout.New(fanout.Config{
 		Mesh:            n.mesh,
 		CacheBytes:      n.budget.fanout,
+		ReadGOP:         n.readStoredGOP,
 		OnViewerWaiting: func(camera media.CameraID) { n.ownership.NoteWaitingViewer(camera) },
 		OnDemandChange:  func(camera media.CameraID) { n.ingest.ReviewCameras([]media.CameraID{camera}) },
 		Logger:          n.logger,
