@@ -44,3 +44,32 @@ A first attempt still ends at a suspicion, which keeps the failover from a pause
 until the node is down: unreachable for 2 s, and reached by no peer. The first version gave only retries of reads that rule. Any frame reset the retry count,
 so six replays a node had not ended after 7 minutes. With the rule on the last holder of each attempt, all six replays beside 300 loops succeeded,
 in 26-47 s (one run).
+
+## Queues instead of fixed counts
+
+A node ran 200 replays whatever its memory, refused the next after 2 s, and refused an export beyond its memory at once. The read rate was divided by stream.
+One user's script could thus refuse or starve every dispatcher.
+
+Memory now gives the number of slots, and the rest wait. The user with the fewest slots goes first. That alone fails for long exports, because nothing is preempted: a burst
+takes every slot before the second user arrives. So a user is admitted only while it has under four slots for each free one. Replays and exports have separate queues, since one
+takes milliseconds and the other minutes. The pacer admits one stream of each user at a time, on the holder too.
+
+| way to show progress | why it was not chosen |
+| --- | --- |
+| Informational responses (1xx) | `fetch` hides them, and some HTTP libraries take them for the final answer. |
+| Wait without a limit, and poll another route | Proxies and the clients of ee665e8 give up on a response after a minute. |
+| Tickets that the node keeps | They need expiry, and do not move to another node. |
+
+A request instead waits a bounded time, and its refusal carries its position and the time at which it was first queued. Repeating that time regains the position with no state. A forged time only
+wins a tie between users. A browser's download shows no error and no position, so the console waits while it creates the link, and the slot is reserved for 5 s.
+
+`go test ./test/api -run '^$' -bench Burst -benchtime 1x`: one user's burst on a node of 1 GiB, while another sends one request at a time. Three alternating runs on a busy host:
+
+| | refused of the burst | the other user's refusals | its median time, ms | its longest, ms | all done, s |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 replays, before | 728, 797, 779 | 2, 0, 1 | 448, 6,360, 628 | 3,518, 6,360, 2,266 | |
+| after | 0, 0, 0 | 0, 0, 0 | 28, 27, 94 | 155, 541, 1,011 | 4.0, 4.8, 31 |
+| 200 exports, before | 196, 195, 196 | Its only request, each time | | | |
+| after, two runs | 0, 0 | 0, 0 | 76, 70 | 96, 91 | 2.6, 2.5 |
+
+The run of 31 s had a load average of 106 on 32 cores, at which the pacer is meant to slow reads.

@@ -1,0 +1,77 @@
+package api_test
+
+import (
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/localcluster"
+)
+
+// BenchmarkBurst has one user send many replays or exports to one node at once, while another user sends one at a time.
+func BenchmarkBurst(b *testing.B) {
+	f := newFixture(b, localcluster.Options{MemoryMiB: 1024})
+	camera := f.addPatrolCamera(b, "214")
+	uploadLargeClip(b, camera.StreamKey)
+	period := client.NewTimeRange(time.Now().Add(-time.Hour), time.Now())
+	burstClient := f.newClient(b, 0, f.addUser(b, "burst", client.RoleSupervisor, "patrol"))
+	otherClient := f.newClient(b, 0, f.addUser(b, "other", client.RoleSupervisor, "patrol"))
+	readReplay := func(apiClient *client.Client) (err error) {
+		for _, err = range apiClient.Replay(b.Context(), camera.ID, period) {
+		}
+		return err
+	}
+	readExport := func(apiClient *client.Client) error {
+		download, err := apiClient.Export(b.Context(), client.ExportRequest{Cameras: []client.CameraID{camera.ID}, Period: period})
+		if err != nil {
+			return err
+		}
+		defer download.Close()
+		_, err = io.Copy(io.Discard, download)
+		return err
+	}
+	for _, burst := range []struct {
+		name  string
+		count int
+		read  func(*client.Client) error
+	}{{"replays", 1000, readReplay}, {"exports", 200, readExport}} {
+		b.Run(burst.name, func(b *testing.B) {
+			require.NoError(b, burst.read(otherClient))
+			var failureCount, runningCount atomic.Int64
+			var otherDurations []time.Duration
+			var otherFailureCount int
+			for b.Loop() {
+				var requests sync.WaitGroup
+				runningCount.Store(int64(burst.count))
+				for range burst.count {
+					requests.Go(func() {
+						if burst.read(burstClient) != nil {
+							failureCount.Add(1)
+						}
+						runningCount.Add(-1)
+					})
+				}
+				for time.Sleep(100 * time.Millisecond); runningCount.Load() > 0; time.Sleep(100 * time.Millisecond) {
+					start := time.Now()
+					if burst.read(otherClient) != nil {
+						otherFailureCount++
+					}
+					otherDurations = append(otherDurations, time.Since(start))
+				}
+				requests.Wait()
+			}
+			b.ReportMetric(float64(failureCount.Load()), "burst-failures")
+			b.ReportMetric(float64(otherFailureCount), "other-failures")
+			if slices.Sort(otherDurations); len(otherDurations) > 0 {
+				b.ReportMetric(float64(otherDurations[len(otherDurations)/2].Milliseconds()), "other-p50-ms")
+				b.ReportMetric(float64(slices.Max(otherDurations).Milliseconds()), "other-max-ms")
+			}
+		})
+	}
+}
