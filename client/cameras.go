@@ -34,6 +34,8 @@ type Camera struct {
 	Name  string      `json:"name"`
 	Group string      `json:"group"`
 	State CameraState `json:"state"`
+	// ExternalID is the name of the camera in another system. No two cameras have the same.
+	ExternalID string `json:"external_id,omitempty"`
 	// Gateway is set for a camera that has no agent of its own.
 	Gateway *GatewaySource `json:"gateway,omitempty"`
 	// Caller is set for a caller's phone.
@@ -130,10 +132,12 @@ type CameraList struct {
 
 // CameraFilter selects and orders cameras. The zero value lists all of them by name.
 type CameraFilter struct {
-	// Name matches the whole name, and Search any part of the name or group. Both ignore case.
+	// Name matches the whole name, and Search any part of the name, group or external ID. Both ignore case.
 	Name, Search string
-	Group        string
-	State        CameraState
+	// ExternalID matches exactly.
+	ExternalID string
+	Group      string
+	State      CameraState
 	// SilentFor selects cameras with no contact for at least this long.
 	SilentFor       time.Duration
 	MinBacklogBytes int64
@@ -149,6 +153,7 @@ type CameraFilter struct {
 func (c *Client) ListCameras(ctx context.Context, filter CameraFilter) (CameraList, error) {
 	query := url.Values{}
 	setParameter(query, "name", filter.Name)
+	setParameter(query, "external_id", filter.ExternalID)
 	setParameter(query, "search", filter.Search)
 	setParameter(query, "group", filter.Group)
 	setParameter(query, "state", filter.State)

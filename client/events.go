@@ -32,11 +32,13 @@ type NewEvent struct {
 // Event marks a moment of a camera.
 type Event struct {
 	// ID is unique for the camera.
-	ID         string    `json:"id"`
-	Camera     CameraID  `json:"camera"`
-	CameraName string    `json:"camera_name"`
-	Kind       EventKind `json:"kind"`
-	Text       string    `json:"text,omitempty"`
+	ID         string   `json:"id"`
+	Camera     CameraID `json:"camera"`
+	CameraName string   `json:"camera_name"`
+	// CameraExternalID is the external ID that the camera had at CreatedAt.
+	CameraExternalID string    `json:"camera_external_id,omitempty"`
+	Kind             EventKind `json:"kind"`
+	Text             string    `json:"text,omitempty"`
 	// Time is the marked moment, and CreatedAt the time at which the cluster learned of it.
 	Time      Timestamp `json:"time"`
 	CreatedAt Timestamp `json:"created_at"`

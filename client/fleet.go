@@ -19,8 +19,9 @@ const revokeRetryInterval = 25 * time.Millisecond
 
 // NewCamera describes a camera to register. An empty Group means "default".
 type NewCamera struct {
-	Name  string `json:"name"`
-	Group string `json:"group,omitempty"`
+	Name       string `json:"name"`
+	Group      string `json:"group,omitempty"`
+	ExternalID string `json:"external_id,omitempty"`
 }
 
 // AddCamerasRequest is the body of AddCameras.
@@ -55,9 +56,11 @@ type ImportResult struct {
 	Moved          []CameraMove `json:"moved,omitempty"`
 	UpdatedCount   int          `json:"updated_count"`
 	UnchangedCount int          `json:"unchanged_count"`
+	// ExternalIDCount is the number of registered cameras that get a new external ID. UpdatedCount has those and Moved.
+	ExternalIDCount int `json:"external_id_count,omitempty"`
 	// NewGroups are the groups that had no camera before, among which a misspelled one shows.
 	NewGroups []string `json:"new_groups,omitempty"`
-	// IgnoredColumns are the headings of a CSV file that are neither the name nor the group.
+	// IgnoredColumns are the headings of a CSV file that are not the name, the group or the external ID.
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 	// PreviewDigest identifies the changes of a dry run. An import with it makes these changes or none.
 	PreviewDigest string `json:"preview_digest,omitempty"`
@@ -86,6 +89,8 @@ type ReissueResult struct {
 type CameraUpdate struct {
 	Name  string `json:"name,omitempty"`
 	Group string `json:"group,omitempty"`
+	// An empty ExternalID removes it.
+	ExternalID *string `json:"external_id,omitempty"`
 }
 
 // DeleteCamerasRequest is the body of DeleteCameras.

@@ -27,7 +27,9 @@ const (
 	AlarmNoIndexNode    AlarmKind = "no_index_node"
 	AlarmGatewayDown    AlarmKind = "gateway_down"   // While another gateway is online, only administrators get it.
 	AlarmGatewayCopied  AlarmKind = "gateway_copied" // Only administrators get it.
-	AlarmModemBudget    AlarmKind = "modem_budget"   // Only administrators get it.
+	AlarmCamerasOffline AlarmKind = "cameras_offline"
+	AlarmWebhookFailing AlarmKind = "webhook_failing" // Only administrators of all groups get it.
+	AlarmModemBudget    AlarmKind = "modem_budget"    // Only administrators get it.
 
 	AlarmArchiveError    AlarmKind = "archive_error"
 	AlarmArchiveStalled  AlarmKind = "archive_stalled"

@@ -41,6 +41,15 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The network between two sites or two nodes is cut."}
+      - alert: FieldcamCamerasOffline
+        expr: max(fieldcam_api_alarm{kind="cameras_offline"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: "Many cameras went offline within a minute."}
+      - alert: FieldcamWebhookFailing
+        expr: max(fieldcam_api_alarm{kind="webhook_failing"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Events are not reaching a webhook."}
       - alert: FieldcamNodeDegraded
         expr: max(fieldcam_api_alarm{kind="node_degraded"}) == 1
         for: 1m

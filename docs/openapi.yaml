@@ -124,6 +124,7 @@ paths:
     get:
       parameters:
         - $ref: "#/components/parameters/query.name"
+        - $ref: "#/components/parameters/query.external_id"
         - $ref: "#/components/parameters/query.search"
         - $ref: "#/components/parameters/query.group"
         - $ref: "#/components/parameters/query.state"
@@ -1504,6 +1505,94 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Change, disable or enable a user.
       x-role: administrator
+  /api/v1/webhooks:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/WebhookList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the webhooks and the state of their delivery.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewWebhook"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/WebhookSecret"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a webhook. Only this response has its secret.
+      x-role: administrator
+  /api/v1/webhooks/{webhook}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.webhook"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Delete a webhook and its pending events.
+      x-role: administrator
+    patch:
+      parameters:
+        - $ref: "#/components/parameters/path.webhook"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/WebhookUpdate"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Change a webhook's URL or certificate authority.
+      x-role: administrator
+  /api/v1/webhooks/{webhook}/rotate:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.webhook"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/WebhookSecret"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Issue a new secret. The previous one also signs for a day.
+      x-role: administrator
+  /api/v1/webhooks/{webhook}/test:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.webhook"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/WebhookTestResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Make one attempt to deliver a test message.
+      x-role: administrator
   /api/v1/whep-sessions/{session}:
     delete:
       parameters:
@@ -1660,6 +1749,13 @@ components:
       required: true
       schema:
         type: string
+    path.webhook:
+      description: A webhook's name.
+      in: path
+      name: webhook
+      required: true
+      schema:
+        type: string
     query.action:
       description: Only this action, such as footage.export.
       in: query
@@ -1754,6 +1850,12 @@ components:
       required: true
       schema:
         format: date-time
+        type: string
+    query.external_id:
+      description: The camera's whole external ID, exactly.
+      in: query
+      name: external_id
+      schema:
         type: string
     query.force:
       description: Remove the node even if its footage lacks two copies on other nodes.
@@ -2064,6 +2166,8 @@ components:
             - gateway_down
             - link_cut
             - gateway_copied
+            - cameras_offline
+            - webhook_failing
           type: string
         message:
           type: string
@@ -2285,6 +2389,8 @@ components:
           type: integer
         caller:
           $ref: "#/components/schemas/CallerStatus"
+        external_id:
+          type: string
         gateway:
           $ref: "#/components/schemas/GatewaySource"
         group:
@@ -2381,6 +2487,8 @@ components:
           $ref: "#/components/schemas/CallerStatus"
         epoch:
           type: integer
+        external_id:
+          type: string
         gateway:
           $ref: "#/components/schemas/GatewaySource"
         group:
@@ -2572,6 +2680,8 @@ components:
       type: object
     CameraUpdate:
       properties:
+        external_id:
+          type: string
         group:
           type: string
         name:
@@ -2646,6 +2756,8 @@ components:
           type: string
         camera:
           type: integer
+        camera_external_id:
+          type: string
         camera_name:
           type: string
         created_at:
@@ -3154,6 +3266,8 @@ components:
           items:
             $ref: "#/components/schemas/CameraKey"
           type: array
+        external_id_count:
+          type: integer
         ignored_columns:
           items:
             type: string
@@ -3192,6 +3306,8 @@ components:
           type: string
         camera:
           type: integer
+        camera_external_id:
+          type: string
         camera_name:
           type: string
         created_at:
@@ -3431,6 +3547,8 @@ components:
       type: object
     NewCamera:
       properties:
+        external_id:
+          type: string
         group:
           type: string
         name:
@@ -3461,6 +3579,8 @@ components:
       type: object
     NewGatewayCamera:
       properties:
+        external_id:
+          type: string
         group:
           type: string
         name:
@@ -3571,6 +3691,34 @@ components:
         - role
         - groups
         - password
+      type: object
+    NewWebhook:
+      properties:
+        ca_certificate:
+          type: string
+        events:
+          items:
+            enum:
+              - alert.raised
+              - alert.acknowledged
+              - alarm.raised
+              - alarm.updated
+              - alarm.cleared
+              - camera.offline
+              - camera.online
+            type: string
+          type: array
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        url:
+          type: string
+      required:
+        - name
+        - url
       type: object
     NodeStatus:
       properties:
@@ -4230,6 +4378,102 @@ components:
             - dispatcher
             - supervisor
             - administrator
+          type: string
+      type: object
+    Webhook:
+      properties:
+        abandoned_count:
+          type: integer
+        ca_certificate:
+          type: string
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        delivered_count:
+          type: integer
+        events:
+          items:
+            enum:
+              - alert.raised
+              - alert.acknowledged
+              - alarm.raised
+              - alarm.updated
+              - alarm.cleared
+              - camera.offline
+              - camera.online
+            type: string
+          type: array
+        failing:
+          type: boolean
+        groups:
+          items:
+            type: string
+          type: array
+        last_delivered_at:
+          format: date-time
+          type: string
+        last_error:
+          type: string
+        last_error_at:
+          format: date-time
+          type: string
+        name:
+          type: string
+        oldest_pending_at:
+          format: date-time
+          type: string
+        pending_count:
+          type: integer
+        url:
+          type: string
+      required:
+        - name
+        - url
+        - created_by
+        - created_at
+        - failing
+        - pending_count
+        - delivered_count
+        - abandoned_count
+      type: object
+    WebhookList:
+      properties:
+        webhooks:
+          items:
+            $ref: "#/components/schemas/Webhook"
+          type: array
+      required:
+        - webhooks
+      type: object
+    WebhookSecret:
+      properties:
+        name:
+          type: string
+        secret:
+          type: string
+      required:
+        - name
+        - secret
+      type: object
+    WebhookTestResult:
+      properties:
+        delivered:
+          type: boolean
+        error:
+          type: string
+        node:
+          type: string
+      required:
+        - delivered
+        - node
+      type: object
+    WebhookUpdate:
+      properties:
+        ca_certificate:
+          type: string
+        url:
           type: string
       type: object
   securitySchemes:

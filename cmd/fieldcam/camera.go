@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newCommandGroup("camera", "Register, list and change cameras; CAMERA is a name or id:NUMBER",
+	rootCommand.AddCommand(newCommandGroup("camera", "Register, list and change cameras; CAMERA is a name, id:NUMBER or external:ID",
 		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newReissueKeysCommand(),
 		newCameraRevokeCommand(), newCameraApproveDeviceCommand(), newCameraSetSourceCommand(),
 		newClientCommand("show CAMERA", "Show a camera's state, backlog and modems", cobra.ExactArgs(1), runOnCamera(showCamera)),
@@ -23,6 +23,10 @@ func init() {
 		newClientCommand("move CAMERA GROUP", "Move a camera to another group", cobra.ExactArgs(2),
 			runOnCamera(func(in invocation, id client.CameraID) error {
 				return updateCamera(in, id, client.CameraUpdate{Group: in.arguments[1]})
+			})),
+		newClientCommand("set-external-id CAMERA ID", `Set a camera's ID in another system, or remove it with ""`, cobra.ExactArgs(2),
+			runOnCamera(func(in invocation, id client.CameraID) error {
+				return updateCamera(in, id, client.CameraUpdate{ExternalID: &in.arguments[1]})
 			})),
 		newClientCommand("delete CAMERA...", "Delete cameras that are revoked or never connected and have no footage",
 			cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
@@ -50,7 +54,7 @@ func newCameraListCommand() *cobra.Command {
 		return in.printResult(list.Cameras, func(table textTable) { addCameraRows(table, list.Cameras...) })
 	})
 	flags := command.Flags()
-	flags.StringVar(&filter.Search, "search", "", "only names or groups that contain `text`")
+	flags.StringVar(&filter.Search, "search", "", "only names, groups or external IDs that contain `text`")
 	flags.StringVar(&filter.Group, "group", "", "only this `group`")
 	addChoiceFlag(command, &filter.State, "state", "only this `state`",
 		"live", "standby", "weak_link", "rate_limited", "no_video", "unknown", "offline", "never_connected", "revoked", "ended")
@@ -94,6 +98,7 @@ func formatCameraNotes(camera client.Camera) string {
 			notes = append(notes, note)
 		}
 	}
+	addNote(camera.ExternalID != "", "external ID "+camera.ExternalID)
 	addNote(camera.SpoolFull, "spool full")
 	addNote(camera.UploadDeferred != "" && camera.BacklogBytes > 0, formatByteCount(camera.BacklogBytes)+" only on the camera (one copy)")
 	addNote(camera.UploadOverride != "", "uploads despite its policy: "+overrideLabels[camera.UploadOverride])
@@ -169,7 +174,7 @@ func addModemRows(table textTable, modems []client.Modem) {
 }
 
 func updateCamera(in invocation, id client.CameraID, update client.CameraUpdate) error {
-	if update.Name == "" && update.Group == "" { // The API leaves an empty field unchanged.
+	if update == (client.CameraUpdate{}) { // The API leaves an empty field unchanged.
 		return errors.New("the new name or group must not be empty")
 	}
 	camera, err := in.client.UpdateCamera(in.ctx, id, update)

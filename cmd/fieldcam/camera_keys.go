@@ -16,20 +16,23 @@ import (
 
 func newCameraAddCommand() *cobra.Command {
 	var (
-		group  string
-		isPush bool
-		source client.SourceUpdate
+		group, externalID string
+		isPush            bool
+		source            client.SourceUpdate
 	)
 	const summary = "Register cameras and print their stream keys or push URLs"
 	command := newClientCommand("add NAME...", summary, cobra.MinimumNArgs(1), func(in invocation) error {
+		if externalID != "" && len(in.arguments) > 1 {
+			return errors.New("--external-id needs a single NAME; import a spreadsheet to add several")
+		}
 		if isPush || in.Flags().Changed("pull") {
-			return addGatewayCameras(in, group, source)
+			return addGatewayCameras(in, group, externalID, source)
 		} else if source != (client.SourceUpdate{}) {
 			return errors.New("--position and --source-delay need --push or --pull")
 		}
 		var cameras []client.NewCamera
 		for _, name := range in.arguments {
-			cameras = append(cameras, client.NewCamera{Name: name, Group: group})
+			cameras = append(cameras, client.NewCamera{Name: name, Group: group, ExternalID: externalID})
 		}
 		keys, err := in.client.AddCameras(in.ctx, cameras...)
 		return errors.Join(printStreamKeys(in, keys), err)
@@ -38,6 +41,7 @@ func newCameraAddCommand() *cobra.Command {
   fieldcam camera add "Drone 2" --push
   fieldcam camera add "5th and Main" --pull rtsp://user:password@10.1.2.3/stream --position 39.7392,-104.9903`
 	command.Flags().StringVar(&group, "group", "default", "camera `group`")
+	command.Flags().StringVar(&externalID, "external-id", "", "the camera's `ID` in another system, such as the dispatch system")
 	command.Flags().BoolVar(&isPush, "push", false, "the camera has no agent, and pushes to a gateway over RTMPS, RTMP, SRT or WHIP")
 	addSourceFlags(command, &source)
 	command.MarkFlagsMutuallyExclusive("push", "pull")
@@ -113,7 +117,10 @@ func newCameraImportCommand() *cobra.Command {
 		return in.printResult(result, func(table textTable) {
 			addChangeRows(table, result, isDryRun)
 			table.addRow("New cameras:", len(result.Added))
-			table.addRow("Moved to another group:", result.UpdatedCount)
+			table.addRow("Moved to another group:", len(result.Moved))
+			if result.ExternalIDCount > 0 {
+				table.addRow("Given a new external ID:", result.ExternalIDCount)
+			}
 			table.addRow("Unchanged:", result.UnchangedCount)
 			if len(result.NewGroups) > 0 {
 				table.addRow("New groups:", fmt.Sprintf("%q", result.NewGroups))

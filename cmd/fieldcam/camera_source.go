@@ -55,7 +55,7 @@ func (in invocation) readPullURL(source *client.SourceUpdate) error {
 	return nil
 }
 
-func addGatewayCameras(in invocation, group string, source client.SourceUpdate) error {
+func addGatewayCameras(in invocation, group, externalID string, source client.SourceUpdate) error {
 	if err := in.readPullURL(&source); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func addGatewayCameras(in invocation, group string, source client.SourceUpdate) 
 	var keys []client.CameraKey
 	for _, name := range in.arguments {
 		key, err := in.client.AddGatewayCamera(in.ctx, client.NewGatewayCamera{
-			NewCamera: client.NewCamera{Name: name, Group: group}, URL: source.URL, Position: source.Position, SourceDelay: source.SourceDelay,
+			NewCamera: client.NewCamera{Name: name, Group: group, ExternalID: externalID}, URL: source.URL, Position: source.Position, SourceDelay: source.SourceDelay,
 		})
 		if err != nil {
 			return errors.Join(printStreamKeys(in, keys), err)

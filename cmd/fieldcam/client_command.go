@@ -130,8 +130,14 @@ func parseCameraID(reference string) client.CameraID {
 	return 0
 }
 
+// findCameraByName also takes "external:" and an external ID, unless a camera has that name.
 func (in invocation) findCameraByName(name string) (client.CameraID, error) {
 	list, err := in.client.ListCameras(in.ctx, client.CameraFilter{Name: name, Limit: 1})
+	if id, isExternal := strings.CutPrefix(name, "external:"); isExternal && id != "" && err == nil && len(list.Cameras) == 0 {
+		if list, err = in.client.ListCameras(in.ctx, client.CameraFilter{ExternalID: id, Limit: 1}); err == nil && len(list.Cameras) == 0 {
+			err = apierror.Errorf(apierror.NotFound, "no camera in your groups has the external ID %q", id)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // secretCommands may print a stream key, a token, a password or a sign-in link.
-var secretCommands = []string{"caller link", "camera add", "camera import", "camera rotate", "cluster init", "cluster token", "console", "demo", "gateway add", "share create", "token create"}
+var secretCommands = []string{"caller link", "camera add", "camera import", "camera rotate", "cluster init", "cluster token", "console", "demo", "gateway add", "share create", "token create", "webhook add", "webhook rotate"}
 
 // restrictOutputFile makes a redirected standard output private before one of secretCommands runs.
 // The shell creates that file readable by all users.

@@ -19,7 +19,7 @@ import (
 func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.ImportResult, error) {
 	entries := make([]fleet.Entry, len(request.Cameras))
 	for index, camera := range request.Cameras {
-		entries[index] = fleet.Entry{Row: index + 1, Name: camera.Name, Group: camera.Group}
+		entries[index] = fleet.Entry{Row: index + 1, Name: camera.Name, Group: camera.Group, ExternalID: camera.ExternalID}
 	}
 	return s.applyImport(c, fleet.Sheet{Entries: entries}, fleet.ImportOptions{Scope: c.principal})
 }
@@ -68,9 +68,13 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 			result.Added = append(result.Added, key)
 		} else {
 			result.UpdatedCount++
-			result.Moved = append(result.Moved,
-				client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
-			action, detail = "camera.update", incident.FormatOldCamera(change.Name, change.OldGroup)
+			action, detail = "camera.update", incident.FormatOldCamera(change.Name, change.OldGroup)+formatExternalIDChange(change.OldExternalID, change.ExternalID)
+		}
+		if change.OldGroup != "" && change.OldExternalID != change.ExternalID {
+			result.ExternalIDCount++
+		}
+		if change.OldGroup != "" && change.OldGroup != change.Group {
+			result.Moved = append(result.Moved, client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
 		}
 		if cameraCounts[change.Group]++; cameraCounts[change.Group] == 1 {
 			result.NewGroups = append(result.NewGroups, change.Group)
@@ -105,11 +109,11 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 	if err != nil {
 		return client.Camera{}, err
 	}
-	updated, err := s.Fleet.UpdateCamera(c.ctx, camera.ID, update.Name, update.Group, c.principal)
+	updated, err := s.Fleet.EditCamera(c.ctx, camera.ID, update.Name, update.Group, update.ExternalID, c.principal)
 	if err != nil {
 		return client.Camera{}, err
 	}
-	c.auditChange("camera.update", &updated, incident.FormatOldCamera(camera.Name, camera.Group))
+	c.auditChange("camera.update", &updated, incident.FormatOldCamera(camera.Name, camera.Group)+formatExternalIDChange(camera.ExternalID, updated.ExternalID))
 	return s.Directory.DescribeCamera(&updated, new(s.Directory.Observe(c.ctx, camera.ID))), nil
 }
 
@@ -202,4 +206,12 @@ func (s *Server) approveFootage(c *call) (noContent, error) {
 	}
 	detail := strings.Join(convertSlice(record.Withheld, formatPeriod), ", ")
 	return c.auditSuccess(s.Ownership.ApproveWithheld(c.ctx, camera.ID), "footage.approve", camera, detail)
+}
+
+// formatExternalIDChange returns a suffix for the detail of an audit event, or "".
+func formatExternalIDChange(oldID, newID string) string {
+	if oldID == newID {
+		return ""
+	}
+	return fmt.Sprintf("; external ID was %q, and is %q", oldID, newID)
 }

@@ -43,11 +43,11 @@ func serveFromStatuses(e endpoint) endpoint {
 }
 
 func (s *Server) listCameras(c *call) (client.CameraList, error) {
-	name := c.query.readString("name")
+	name, externalID := c.query.readString("name"), c.query.readString("external_id")
 	search, group := textmatch.Fold(c.query.readString("search")), strings.ToLower(c.query.readString("group"))
 	states := readParameter(&c.query, "state", fmt.Sprintf("one of %q, or several with commas", directory.CameraStates), parseStates)
 	filters := s.readStatusFilters(&c.query, states)
-	if name == "" && search == "" && states == nil {
+	if name == "" && externalID == "" && search == "" && states == nil {
 		filters = append(filters, func(camera *directory.Summary) bool { return camera.GetState() != client.CameraEnded })
 	}
 	getKey := cameraOrders[readChoice(&c.query, "sort", slices.Sorted(maps.Keys(cameraOrders)))]
@@ -71,13 +71,16 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	}
 	var matches []cameraMatch
 	s.Directory.ForEachSummary(c.principal.Groups, func(camera *fleet.Camera, summary *directory.Summary) {
-		if (name == "" || named != nil && camera.ID == named.ID) && (group == "" || camera.Group == group) && filters.accept(summary) {
+		if (name == "" || named != nil && camera.ID == named.ID) && (externalID == "" || camera.ExternalID == externalID) &&
+			(group == "" || camera.Group == group) && filters.accept(summary) {
 			if matches = append(matches, cameraMatch{camera: camera, position: len(matches)}); getKey != nil {
 				matches[len(matches)-1].key = getKey(camera, summary)
 			}
 		}
 	})
-	matches = slices.DeleteFunc(matches, func(match cameraMatch) bool { return !matchesSearch(search, match.camera.Name, match.camera.Group) })
+	matches = slices.DeleteFunc(matches, func(match cameraMatch) bool {
+		return !matchesSearch(search, match.camera.Name, match.camera.Group, match.camera.ExternalID)
+	})
 	if getKey != nil {
 		slices.SortFunc(matches, func(a, b cameraMatch) int {
 			return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.position, b.position))
@@ -157,6 +160,6 @@ func parseStates(text string) (states []client.CameraState, isValid bool) {
 }
 
 // matchesSearch takes a search text that is already folded.
-func matchesSearch(search, name, group string) bool {
-	return search == "" || strings.Contains(textmatch.Fold(name), search) || strings.Contains(textmatch.Fold(group), search)
+func matchesSearch(search string, texts ...string) bool {
+	return search == "" || slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(textmatch.Fold(text), search) })
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/upload"
+	"example.com/fieldcam/internal/webhook"
 )
 
 // The key prefixes of objects whose packages export none.
@@ -60,6 +61,10 @@ var keysByAction = map[string]string{
 	"user.delete":        userKeys,
 	"token.create":       tokenKeys,
 	"token.revoke":       tokenKeys,
+	addWebhookAction:     webhook.KeyPrefix,
+	updateWebhookAction:  webhook.KeyPrefix,
+	rotateWebhookAction:  webhook.KeyPrefix,
+	deleteWebhookAction:  webhook.KeyPrefix,
 	"node.drain":         control.NodeSchema.Prefix,
 	"node.remove":        control.NodeSchema.Prefix,
 }
@@ -117,6 +122,8 @@ func (ch *change) describeOp(op control.Op) (event outbox.Event, isObject bool) 
 			return outbox.Event{}, false
 		}
 		event.Cameras, event.Detail = convertSlice(link.Cameras, s.outbox.DescribeCamera), formatShareLink(&link)
+	case webhook.KeyPrefix:
+		event.Detail = webhook.DescribeOp(op)
 	case registry.KeyPrefix, originKeys:
 		event.Detail = name
 	case userKeys, tokenKeys:

@@ -36,6 +36,7 @@ import (
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
+	"example.com/fieldcam/internal/webhook"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -74,6 +75,7 @@ type Config struct {
 	Upload                   *upload.Service
 	Directory                *directory.Directory
 	Gateways                 *registry.Service
+	Webhooks                 *webhook.Service
 	Monitor                  *health.Monitor
 	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.

@@ -47,6 +47,7 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 		return client.Event{}, err
 	}
 	event := c.newEvent(audit.ActionByMarkerKind[request.Kind], camera, request.Text)
+	event.ExternalID = camera.ExternalID
 	keyBits := hashText(event.Actor+" "+event.Action+" "+cmp.Or(request.IdempotencyKey, rand.Text())) &^ contentMask
 	contentBits := hashText(request.Time.String()+" "+request.Text) & contentMask
 	event.Marker = audit.MarkerReference{Number: keyBits | contentBits, Time: cmp.Or(request.Time, event.Time)}

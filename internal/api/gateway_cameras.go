@@ -32,7 +32,7 @@ func (s *Server) addGatewayCamera(c *call, request client.NewGatewayCamera) (cli
 	if err != nil {
 		return client.CameraKey{}, err
 	}
-	entry := fleet.GatewayEntry{Name: request.Name, Group: request.Group, Source: source, SecretDigest: secret.ComputeDigest()}
+	entry := fleet.GatewayEntry{Name: request.Name, Group: request.Group, ExternalID: request.ExternalID, Source: source, SecretDigest: secret.ComputeDigest()}
 	camera, err := s.Fleet.AddGatewayCamera(c.ctx, entry, c.principal)
 	if err != nil {
 		return client.CameraKey{}, err

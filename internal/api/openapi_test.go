@@ -27,12 +27,13 @@ var (
 	shouldUpdate         = flag.Bool("update", false, "rewrite the parts of docs/openapi.yaml that follow from the routes")
 	pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 	scalarSchemas        = map[reflect.Type]object{
-		reflect.TypeFor[[]byte]():             {"type": "string", "format": "byte"},
-		reflect.TypeFor[client.Timestamp]():   {"type": "string", "format": "date-time"},
-		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": directory.CameraStates},
-		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": health.AlarmKinds},
-		reflect.TypeFor[client.Track]():       {"type": "string", "enum": listTrackNames()},
-		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, dispatcher, supervisor, administrator}},
+		reflect.TypeFor[[]byte]():                  {"type": "string", "format": "byte"},
+		reflect.TypeFor[client.Timestamp]():        {"type": "string", "format": "date-time"},
+		reflect.TypeFor[client.CameraState]():      {"type": "string", "enum": directory.CameraStates},
+		reflect.TypeFor[client.AlarmKind]():        {"type": "string", "enum": health.AlarmKinds},
+		reflect.TypeFor[client.WebhookEventType](): {"type": "string", "enum": client.ListWebhookEventTypes()},
+		reflect.TypeFor[client.Track]():            {"type": "string", "enum": listTrackNames()},
+		reflect.TypeFor[client.Role]():             {"type": "string", "enum": []any{viewer, dispatcher, supervisor, administrator}},
 	}
 )
 

@@ -46,7 +46,7 @@ func (s *Server) listRoutes() []route {
 		{"POST " + downloadLinksPath, viewer, exchangeJSON(s.createDownloadLink)},
 
 		{"GET /api/v1/cameras", viewer, serveFromStatuses(serveJSON(s.listCameras,
-			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "position_since",
+			"name", "external_id", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "position_since",
 			"no_position_since", "near", "sort", "offset", "limit"))},
 		{"GET /api/v1/camera-view", viewer, serveStream("", s.serveCameraView)},
 		{"GET /api/v1/cameras/{id}", viewer, serveJSON(s.getCamera)},
@@ -144,6 +144,13 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/tokens", administrator, serveJSON(s.listTokens)},
 		{"POST /api/v1/tokens", administrator, commitAs("token.create", exchangeJSON(s.createToken))},
 		{"DELETE /api/v1/tokens/{account}", administrator, commitAs("token.revoke", serveJSON(s.revokeToken))},
+		{"GET /api/v1/webhooks", administrator, serveOnIndexNode(serveJSON(s.listWebhooks))},
+		{"POST /api/v1/webhooks", administrator, commitAs(addWebhookAction, exchangeJSON(s.addWebhook))},
+		{"PATCH /api/v1/webhooks/{webhook}", administrator, commitAs(updateWebhookAction, exchangeJSON(s.updateWebhook))},
+		{"POST /api/v1/webhooks/{webhook}/rotate", administrator, commitAs(rotateWebhookAction, serveJSON(s.rotateWebhookSecret))},
+		{"POST /api/v1/webhooks/{webhook}/test", administrator, serveOnIndexNode(serveJSON(s.testWebhook))},
+		{"DELETE /api/v1/webhooks/{webhook}", administrator, commitAs(deleteWebhookAction, serveJSON(s.deleteWebhook))},
+
 		{"GET /api/v1/audit", administrator, serveOnIndexNode(serveJSON(s.searchAudit,
 			"since", "until", "actor", "action", "camera_id", "camera_name", "text", "before", "limit"))},
 		{"GET /api/v1/audit.csv", administrator, serveOnIndexNode(serveStream("text/csv", s.exportAudit,

@@ -97,8 +97,9 @@ type database struct {
 	pebble  *pebble.DB
 	monitor *pebblemonitor.Monitor
 	// openCount rises each time the database is opened or emptied, after which it may lack events that it had.
-	openCount  atomic.Uint64
-	openAlerts openAlertCache
+	openCount    atomic.Uint64
+	openAlerts   openAlertCache
+	recentAlerts recentAlerts
 	// writeCount counts the commits, of which syncedCount are durable, and deviceWriteCount those that change a device's history.
 	writeCount, syncedCount, deviceWriteCount atomic.Uint64
 
@@ -165,6 +166,7 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 		if err := writes.Commit(pebble.NoSync); err != nil {
 			return err
 		}
+		d.recentAlerts.addEvents(events)
 		if d.writeCount.Add(1); slices.ContainsFunc(events, Event.changesDevice) {
 			d.deviceWriteCount.Add(1)
 		}

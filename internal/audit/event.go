@@ -36,6 +36,8 @@ type Event struct {
 
 	// Marker is set for ActionAlert, ActionAcknowledge and ActionBookmark.
 	Marker MarkerReference `json:"marker,omitzero"`
+	// ExternalID is that of Camera at Time. It is set only for ActionAlert and ActionBookmark.
+	ExternalID string `json:"external_id,omitempty"`
 	// Viewing is set by Log.StartViewing.
 	Viewing viewingID `json:"viewing,omitzero"`
 	// A search sets Until to the end of a viewing. If IsUnfinished, the viewing is still open or its

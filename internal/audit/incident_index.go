@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,7 +34,7 @@ func encodeIncidentKey(event *Event) []byte {
 
 // indexIncident stores everything that a search filters by, so that a scan decodes no event.
 func indexIncident(writes pebble.Writer, event *Event) error {
-	value := event.Action[:1] + textmatch.Fold(event.Detail+" "+event.CameraName+" "+event.Actor)
+	value := event.Action[:1] + textmatch.Fold(event.Detail+" "+strings.TrimSpace(event.CameraName+" "+event.ExternalID)+" "+event.Actor)
 	return writes.Set(encodeIncidentKey(event), []byte(value), pebble.NoSync)
 }
 

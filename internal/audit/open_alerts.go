@@ -23,15 +23,19 @@ func (c *openAlertCache) invalidate() {
 	c.changed = make(chan struct{})
 }
 
+func (c *openAlertCache) getChanged() chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.changed
+}
+
 // getOpenAlerts returns the events that raised the unacknowledged alerts in this node's copy, ordered by camera, and a
 // channel that is closed when they may have changed. The caller must not modify them.
 func (d *database) getOpenAlerts() ([]*Event, <-chan struct{}, error) {
 	cache := &d.openAlerts
 	cache.loadMutex.Lock()
 	defer cache.loadMutex.Unlock()
-	cache.mutex.Lock()
-	changed := cache.changed
-	cache.mutex.Unlock()
+	changed := cache.getChanged()
 	if cache.loadedAt != changed {
 		alerts, err := d.readOpenAlerts()
 		if err != nil {

@@ -36,17 +36,11 @@ func indexPressAcknowledgement(writes *pebble.Batch, event *Event, id []byte) er
 	if event.Marker.Press == 0 {
 		return nil
 	}
-	prefix := encodePressKey(keyPressMarker, event.Marker.Press)
-	upper := encodeIntegers(slices.Clone(prefix), math.MaxUint64, math.MaxUint64)
-	iterator, err := writes.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper})
-	if err != nil {
-		return err
+	ids, err := listPressMarkers(writes, event.Marker.Press)
+	for _, marker := range ids {
+		err = errors.Join(err, closeAlert(writes, marker.Camera, marker.Number, id))
 	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		camera, number := decodeMarkerSuffix(iterator.Key()[len(prefix):])
-		err = closeAlert(writes, camera, number, id)
-	}
-	return errors.Join(err, iterator.Close(), keepEarliest(writes, encodePressKey(keyPressAcknowledgement, event.Marker.Press), id))
+	return errors.Join(err, keepEarliest(writes, encodePressKey(keyPressAcknowledgement, event.Marker.Press), id))
 }
 
 // isRepeatedPress reports whether an earlier event than the one with id has added the same press to the same camera.
@@ -56,4 +50,21 @@ func isRepeatedPress(db *pebble.DB, event *Event, id []byte) (bool, error) {
 	}
 	firstID, err := readValue(db, encodeCameraKey(keyPressFirstEvent, event.Camera, uint64(event.Marker.Press)))
 	return !bytes.Equal(id, firstID), err
+}
+
+// listPressMarkers returns nothing for press 0.
+func listPressMarkers(reader pebble.Reader, press media.PressID) (ids []alertID, err error) {
+	if press == 0 {
+		return nil, nil
+	}
+	prefix := encodePressKey(keyPressMarker, press)
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: encodeIntegers(slices.Clone(prefix), math.MaxUint64, math.MaxUint64)})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		camera, number := decodeMarkerSuffix(iterator.Key()[len(prefix):])
+		ids = append(ids, alertID{Camera: camera, Number: number})
+	}
+	return ids, iterator.Close()
 }

@@ -53,6 +53,7 @@ var restoreRules = map[string]restoreRule{
 	"recording/retention/": {merge: control.KeepLaterChange},
 	"upload/cameras/":      {merge: control.KeepLaterChange},
 	"upload/groups/":       {merge: control.KeepLaterChange},
+	"webhooks/":            {merge: control.KeepLaterChange},
 	"upload/requests/":     {merge: control.KeepLaterChange},
 }
 

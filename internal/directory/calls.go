@@ -147,6 +147,10 @@ type Overview struct {
 	SpoolMinutes float64
 	// OverBudget has, for each group, its connected cameras with a modem past its budget.
 	OverBudget map[string]CameraSample `cbor:",omitempty"`
+	// Outages has, by group, the number of cameras that have gone offline together and have not returned.
+	Outages map[string]int `cbor:",omitempty"`
+	// FailingWebhooks is the result of Config.ListFailingWebhooks.
+	FailingWebhooks []string `cbor:",omitempty"`
 	// Reports has one report of each subcluster, if there are several.
 	Reports []Report `cbor:",omitempty"`
 	// PartialFor is the time since the first of the latest calls that no index node answered.
@@ -165,6 +169,9 @@ func (d *Directory) GetOverview() *Overview { return d.subscription.overview.Loa
 // buildOverview needs the read lock.
 func (d *Directory) buildOverview(rows *rowSet) *Overview {
 	overview := &Overview{Totals: new(rows.sumTotals(nil)), SpoolMinutes: math.Inf(1), OverBudget: map[string]CameraSample{}, Reports: d.table.listReports()}
+	if overview.Outages = rows.connections.outages; d.config.ListFailingWebhooks != nil {
+		overview.FailingWebhooks = d.config.ListFailingWebhooks()
+	}
 	for limited := range rows.limited {
 		overview.SpoolMinutes = min(overview.SpoolMinutes, limited.spoolMinutes)
 	}

@@ -118,6 +118,7 @@ func (d *Directory) maintainRows() {
 	}
 	d.refreshRows()
 	d.sweepRows()
+	d.rows.updateOutages(hasQuorum, time.Now(), now)
 }
 
 func (d *Directory) buildConditions(isIndexNode, hasQuorum bool) *conditions {

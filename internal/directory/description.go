@@ -142,7 +142,7 @@ func IsLastKnown(isConnected bool, positionTime, now media.Timestamp) bool {
 func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) client.Camera {
 	status, shared := &observed.Status, d.conditions.Load()
 	description := client.Camera{
-		ID: camera.ID, Name: camera.Name, Group: camera.Group,
+		ID: camera.ID, Name: camera.Name, Group: camera.Group, ExternalID: camera.ExternalID,
 		Provisional: status.Provisional, LastContact: status.LastContact, LastVideo: status.LastVideo,
 		BacklogBytes: getBacklogBytes(status), BacklogOrphanedOn: status.OrphanedOn, SpoolFull: status.Agent.SpoolFull,
 	}

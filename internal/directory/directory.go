@@ -60,7 +60,9 @@ type Config struct {
 	ListOwnStatuses func() []Status
 	// BuildReport returns what this node tells the other subclusters, or nil.
 	BuildReport func() *Report
-	HasQuorum   func() bool
+	// ListFailingWebhooks, if set, is called on an index node for each Overview. It must not block.
+	ListFailingWebhooks func() []string
+	HasQuorum           func() bool
 	// LookupRecord must know a change of Store before a watcher that is added later receives it.
 	LookupRecord    func(media.CameraID) (*record.Record, bool)
 	HasKnownFootage func(media.CameraID) bool

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
@@ -44,7 +45,7 @@ type row struct {
 	group  *group
 	// owned is the ownership record, or nil. It saves each change of the status a lookup.
 	owned *record.Record
-	// searchKey is the camera's name under normalizeText.
+	// searchKey is the result of buildSearchKey.
 	searchKey string
 	// version is that of the last change of the camera's description, and unitVersion that of its client.Unit.
 	version, unitVersion version
@@ -107,14 +108,16 @@ type rowSet struct {
 	// sorted has the rows in the order of the registry's list.
 	sorted []*row
 	// current is sorted without the ended calls.
-	current    []*row
-	isUnsorted bool
+	current     []*row
+	isUnsorted  bool
+	connections connections
 }
 
 func newRowSet() *rowSet {
 	return &rowSet{
 		identity: rand.Uint64(), rows: map[media.CameraID]*row{}, groups: map[string]*group{}, grid: grid{},
 		memberCameras: cameraIndex[mesh.NodeID]{}, limited: map[*row]struct{}{}, overBudget: map[*row]struct{}{},
+		connections: connections{changed: map[media.CameraID]struct{}{}, offlineAt: map[media.CameraID]time.Time{}},
 	}
 }
 
@@ -139,6 +142,9 @@ func (s *rowSet) setSummary(known *row, next Summary) {
 	known.group.totals.addSummary(&next, 1)
 	if next.PositionTime != known.PositionTime || next.state != known.state {
 		known.unitVersion = s.version
+	}
+	if next.state != known.state {
+		s.connections.applyState(known.camera.ID, known.GetState(), next.GetState())
 	}
 	isMoved := (known.PositionTime == 0) != (next.PositionTime == 0) || findCell(known.Position) != findCell(next.Position)
 	if isMoved {
@@ -182,7 +188,8 @@ func (s *rowSet) addRow(camera *fleet.Camera) *row {
 	if s.groups[camera.Group] == nil {
 		s.groups[camera.Group] = &group{name: camera.Group, searchKey: normalizeText(camera.Group)}
 	}
-	added := &row{camera: camera, group: s.groups[camera.Group], searchKey: normalizeText(camera.Name), unitVersion: s.version}
+	added := &row{camera: camera, group: s.groups[camera.Group], searchKey: buildSearchKey(camera), unitVersion: s.version}
+	added.state = unknownState
 	added.group.cameraCount++
 	added.group.totals.addSummary(&added.Summary, 1)
 	s.rows[camera.ID], s.isUnsorted = added, true

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/textmatch"
 )
@@ -20,6 +21,11 @@ func normalizeText(text string) string {
 		}
 		return -1
 	}, textmatch.Fold(text))
+}
+
+// buildSearchKey returns a camera's name and external ID under normalizeText. No word of a search has the space between them.
+func buildSearchKey(camera *fleet.Camera) string {
+	return strings.TrimSpace(normalizeText(camera.Name) + " " + normalizeText(camera.ExternalID))
 }
 
 // listNumbers returns the runs of digits in text, without leading zeros.

@@ -27,8 +27,9 @@ const (
 
 // Column headings, as normalizeHeading returns them.
 var (
-	nameHeadings  = []string{"name", "cameraname", "camera"}
-	groupHeadings = []string{"group", "cameragroup", "groupname"}
+	nameHeadings       = []string{"name", "cameraname", "camera"}
+	groupHeadings      = []string{"group", "cameragroup", "groupname"}
+	externalIDHeadings = []string{"externalid"}
 )
 
 // summaryLabels start a spreadsheet's row of sums, which is not a camera.
@@ -37,19 +38,19 @@ var summaryLabels = []string{"total", "totals", "subtotal", "grandtotal"}
 // Sheet is a parsed CSV file.
 type Sheet struct {
 	Entries []Entry
-	// IgnoredColumns are the headings that are neither the name nor the group.
+	// IgnoredColumns are the headings that are not the name, the group or the external ID.
 	IgnoredColumns []string
 }
 
 // header is a row that names the columns.
 type header struct {
-	separator                 rune
-	line                      int
-	headings                  []string
-	nameColumns, groupColumns []int
+	separator                                    rune
+	line                                         int
+	headings                                     []string
+	nameColumns, groupColumns, externalIDColumns []int
 }
 
-// ParseCSV reads a spreadsheet with a name column and an optional group column. The header row
+// ParseCSV reads a spreadsheet with a name column and optional columns for the group and the external ID. The header row
 // determines the separator. Rows above it, empty rows and repeated headers are skipped.
 func ParseCSV(data []byte) (Sheet, error) {
 	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), data)
@@ -76,7 +77,7 @@ func findHeader(text []byte) (header, error) {
 				continue
 			}
 			line, _ := reader.FieldPos(0)
-			candidate := header{separator, line, fields, findColumns(fields, nameHeadings), findColumns(fields, groupHeadings)}
+			candidate := header{separator, line, fields, findColumns(fields, nameHeadings), findColumns(fields, groupHeadings), findColumns(fields, externalIDHeadings)}
 			// Headings match without their punctuation, so "#;Name" also matches as one field.
 			splitsFurther := line == best.line && len(fields) > len(best.headings) && candidate.countKnownColumns() == best.countKnownColumns()
 			if len(candidate.nameColumns) > 0 && (candidate.countKnownColumns() > best.countKnownColumns() || splitsFurther) {
@@ -88,7 +89,7 @@ func findHeader(text []byte) (header, error) {
 		return header{}, apierror.Errorf(apierror.Invalid,
 			`no header in the first %d rows; add a row with the column headings "name" and, optionally, "group"`, maxHeaderRow)
 	}
-	for _, columns := range [][]int{best.nameColumns, best.groupColumns} {
+	for _, columns := range [][]int{best.nameColumns, best.groupColumns, best.externalIDColumns} {
 		if len(columns) > 1 {
 			return header{}, apierror.Errorf(apierror.Invalid, "row %d: headings %q and %q name the same field; rename one of them",
 				best.line, best.headings[columns[0]], best.headings[columns[1]])
@@ -97,12 +98,16 @@ func findHeader(text []byte) (header, error) {
 	return best, nil
 }
 
-func (h header) countKnownColumns() int { return len(h.nameColumns) + len(h.groupColumns) }
+func (h header) listKnownColumns() []int {
+	return slices.Concat(h.nameColumns, h.groupColumns, h.externalIDColumns)
+}
+
+func (h header) countKnownColumns() int { return len(h.listKnownColumns()) }
 
 func (h header) listIgnoredColumns() []string {
 	var ignored []string
 	for column, heading := range h.headings {
-		if hasText(heading) && column != h.nameColumns[0] && !slices.Contains(h.groupColumns, column) {
+		if hasText(heading) && !slices.Contains(h.listKnownColumns(), column) {
 			ignored = append(ignored, normalizeText(heading))
 		}
 	}
@@ -144,7 +149,7 @@ func (h header) readEntries(text []byte) ([]Entry, error) {
 func (h header) parseEntry(row int, fields []string) Entry {
 	// A spreadsheet writes every column, so a short row is a note or is damaged, and text in a long
 	// row comes from an unquoted separator.
-	requiredCount := slices.Max(slices.Concat(h.nameColumns, h.groupColumns)) + 1
+	requiredCount := slices.Max(h.listKnownColumns()) + 1
 	if len(fields) < requiredCount || slices.ContainsFunc(fields[min(len(fields), len(h.headings)):], hasText) {
 		return Entry{
 			Row:     row,
@@ -157,6 +162,9 @@ func (h header) parseEntry(row int, fields []string) Entry {
 	}
 	if len(h.groupColumns) > 0 {
 		entry.Group = fields[h.groupColumns[0]]
+	}
+	if len(h.externalIDColumns) > 0 {
+		entry.ExternalID = fields[h.externalIDColumns[0]]
 	}
 	return entry
 }

@@ -38,6 +38,8 @@ type Entry struct {
 	Name string
 	// An empty Group keeps the group of a registered camera, and is DefaultGroup for a new one.
 	Group string
+	// An empty ExternalID keeps that of a registered camera.
+	ExternalID string
 	// Problem is set if the row could not be read.
 	Problem string
 }
@@ -52,11 +54,12 @@ type ImportOptions struct {
 	ExpectedDigest string
 }
 
-// Change is one added or regrouped camera.
+// Change is one camera that is added, moved to another group, or given an external ID.
 type Change struct {
 	Camera
 	// OldGroup is empty for an added camera.
-	OldGroup string
+	OldGroup      string
+	OldExternalID string
 	// StreamKey is set for an added camera, except in a dry run.
 	StreamKey string
 }
@@ -100,7 +103,7 @@ func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOp
 func ComputeDigest(changes []Change) string {
 	digest := sha256.New()
 	for _, change := range changes {
-		fmt.Fprintf(digest, "%q %q %q\n", change.Name, change.OldGroup, change.Group)
+		fmt.Fprintf(digest, "%q %q %q %q %q\n", change.Name, change.OldGroup, change.Group, change.OldExternalID, change.ExternalID)
 	}
 	return hex.EncodeToString(digest.Sum(nil))
 }
@@ -139,9 +142,14 @@ func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change,
 		invalidCount int
 	)
 	cameraCount := r.countCameras()
-	rowByName := make(map[string]int, len(entries))
+	rowByName, rowByExternalID := make(map[string]int, len(entries)), map[string]int{}
 	for _, entry := range entries {
 		change, err := r.planEntry(entry, rowByName, options)
+		if row, isDuplicate := rowByExternalID[change.ExternalID]; err == nil && isDuplicate {
+			err = fmt.Errorf("external_id %q is also in row %d", change.ExternalID, row)
+		} else if change.ExternalID != change.OldExternalID {
+			rowByExternalID[change.ExternalID] = entry.Row
+		}
 		if err != nil {
 			if invalidCount++; invalidCount <= maxReportedRowErrors {
 				rowErrors = append(rowErrors, apierror.RowError{Row: entry.Row, Message: err.Error()})
@@ -151,7 +159,7 @@ func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change,
 		if change.OldGroup == "" {
 			cameraCount++
 		}
-		if change.Group != change.OldGroup {
+		if change.Group != change.OldGroup || change.ExternalID != change.OldExternalID {
 			changes = append(changes, change)
 		}
 	}
@@ -187,7 +195,12 @@ func (r *Registry) planEntry(entry Entry, rowByName map[string]int, options Impo
 		if !options.UpdateExisting || !options.Scope.CoversGroup(existing.Group) {
 			return Change{}, fmt.Errorf("name %q is already in use", name)
 		}
-		change = Change{Camera: *existing, OldGroup: existing.Group}
+		change = Change{Camera: *existing, OldGroup: existing.Group, OldExternalID: existing.ExternalID}
+	}
+	if hasText(entry.ExternalID) {
+		if err := r.setExternalID(&change.Camera, entry.ExternalID); err != nil {
+			return Change{}, err
+		}
 	}
 	group, err := parseScopedGroup(cmp.Or(normalizeText(entry.Group), change.OldGroup, DefaultGroup), options.Scope)
 	change.moveToGroup(group, r.config.Now())

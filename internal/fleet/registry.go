@@ -28,6 +28,8 @@ type Camera struct {
 	ID    media.CameraID `json:"id"`
 	Name  string         `json:"name"`
 	Group string         `json:"group"`
+	// ExternalID is the name of the camera in another system, or "".
+	ExternalID string `json:"external_id,omitempty"`
 	// CreatedAt is the cluster time of the registration. It is zero for a camera that the first release added.
 	CreatedAt media.Timestamp `json:"created_at,omitzero"`
 	// RenamedAt is the cluster time of the last rename, or zero if that is unknown.
@@ -97,6 +99,7 @@ type Registry struct {
 	byID         map[media.CameraID]*Camera
 	byName       map[string]*Camera
 	rowsByName   map[string][]*Camera
+	byExternalID map[string][]*Camera
 	countByGroup map[string]int
 	// gatewayCameras is the part of byID that has a Source.
 	gatewayCameras map[media.CameraID]*Camera
@@ -119,6 +122,7 @@ func New(config Config) *Registry {
 	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
 	r.rowsByName, r.unsorted, r.gatewayCameras = map[string][]*Camera{}, map[media.CameraID]struct{}{}, map[media.CameraID]*Camera{}
+	r.byExternalID = map[string][]*Camera{}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }
@@ -146,6 +150,7 @@ func (r *Registry) applyUpdate(update control.Update) {
 func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.indexExternalID(r.byID[id], camera)
 	if old := r.byID[id]; old != nil {
 		r.unindexCamera(id)
 		r.indexRows(old.storedNameKey, slices.DeleteFunc(r.rowsByName[old.storedNameKey], func(row *Camera) bool { return row.ID == id }))

@@ -36,8 +36,8 @@ type Source struct {
 // GatewayEntry is one requested gateway camera.
 type GatewayEntry struct {
 	// An empty Group is DefaultGroup.
-	Name, Group string
-	Source      Source
+	Name, Group, ExternalID string
+	Source                  Source
 	// SecretDigest is wire.PushSecret.ComputeDigest. A SourcePull camera has that of a discarded secret.
 	SecretDigest wire.PublicKey
 }
@@ -55,7 +55,7 @@ func (r *Registry) addGatewayCamera(ctx context.Context, scope Scope, buildEntry
 		if other := r.FindCamera(entry.Name); other != nil {
 			return apierror.Errorf(apierror.Conflict, "name %q is already in use", other.Name)
 		}
-		change, err := r.planEntry(Entry{Name: entry.Name, Group: entry.Group}, map[string]int{}, ImportOptions{Scope: scope})
+		change, err := r.planEntry(Entry{Name: entry.Name, Group: entry.Group, ExternalID: entry.ExternalID}, map[string]int{}, ImportOptions{Scope: scope})
 		if err != nil {
 			return err
 		}

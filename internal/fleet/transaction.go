@@ -84,6 +84,11 @@ func (t *transaction) commitBatch(ctx context.Context, isReserved bool, ops ...c
 
 // UpdateCamera renames a camera and moves it to another group. An empty value changes nothing.
 func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, group string, scope Scope) (Camera, error) {
+	return r.EditCamera(ctx, id, name, group, nil, scope)
+}
+
+// EditCamera is UpdateCamera that also sets the external ID, unless externalID is nil.
+func (r *Registry) EditCamera(ctx context.Context, id media.CameraID, name, group string, externalID *string, scope Scope) (Camera, error) {
 	var updated Camera
 	err := r.runTransaction(ctx, func(t *transaction) (err error) {
 		camera := r.GetCamera(id)
@@ -108,6 +113,11 @@ func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, gr
 				return err
 			}
 			updated.moveToGroup(newGroup, r.config.Now())
+		}
+		if externalID != nil {
+			if err := r.setExternalID(&updated, *externalID); err != nil {
+				return err
+			}
 		}
 		return t.commitOps(ctx, updated.newPutOp())
 	})

@@ -16,14 +16,15 @@ import (
 func DescribeMarker(marker audit.Marker) client.Event {
 	added := marker.Added
 	event := client.Event{
-		ID:         strconv.FormatUint(added.Marker.Number, 16),
-		Camera:     added.Camera,
-		CameraName: added.CameraName,
-		Kind:       media.MarkerBookmark,
-		Text:       added.Detail,
-		Time:       added.Marker.Time,
-		CreatedAt:  added.Time,
-		CreatedBy:  added.Actor,
+		ID:               strconv.FormatUint(added.Marker.Number, 16),
+		Camera:           added.Camera,
+		CameraName:       added.CameraName,
+		CameraExternalID: added.ExternalID,
+		Kind:             media.MarkerBookmark,
+		Text:             added.Detail,
+		Time:             added.Marker.Time,
+		CreatedAt:        added.Time,
+		CreatedBy:        added.Actor,
 	}
 	if added.Action == audit.ActionAlert {
 		event.Kind = media.MarkerAlert

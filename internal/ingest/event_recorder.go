@@ -32,7 +32,7 @@ func (r *EventRecorder) RecordFrame(frame *media.Frame) {
 		Marker: audit.MarkerReference{Number: uint64(frame.Sequence), Time: frame.CaptureTime, Press: marker.PressID},
 	}
 	if camera := r.Fleet.GetCamera(frame.Camera); camera != nil {
-		event.CameraName, event.Group = camera.Name, camera.Group
+		event.CameraName, event.Group, event.ExternalID = camera.Name, camera.Group, camera.ExternalID
 	}
 	r.Log.Record(event)
 }

@@ -40,6 +40,7 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
+	n.buildWebhooks(auditLog)
 	n.api, err = api.New(api.Config{
 		Settings:           n.settings,
 		Version:            n.version,
@@ -66,6 +67,7 @@ func (n *node) buildAPI() error {
 		Upload:             n.upload,
 		Directory:          n.directory,
 		Gateways:           gateways,
+		Webhooks:           n.webhooks,
 		Monitor:            n.health,
 		Talk:               n.buildTalk(auditLog),
 		Console:            web.Files,
@@ -88,6 +90,7 @@ func (n *node) buildAPI() error {
 		})
 		return nil
 	})
+	n.addComponent("webhooks", n.webhooks.Run)
 	n.addComponent("API", n.api.Run)
 	n.addComponent("single sign-on checks", func(ctx context.Context) error {
 		n.api.CheckSingleSignOn(ctx, n.cluster.IsLeader)

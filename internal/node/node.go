@@ -37,6 +37,7 @@ import (
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
+	"example.com/fieldcam/internal/webhook"
 )
 
 const (
@@ -74,6 +75,7 @@ type node struct {
 	fleet     *fleet.Registry
 	recording *recording.Service
 	upload    *upload.Service
+	webhooks  *webhook.Service
 	health    *health.Monitor
 	talk      *talk.Service
 	api       *api.Server

@@ -12,6 +12,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/webhook/webhooktest"
 )
 
 const (
@@ -113,6 +114,12 @@ var routeCases = []struct {
 	{"GET /api/v1/gateways", "", administrator, 200, 200},
 	{"POST /api/v1/gateways", ` {"name":"target"}`, administrator, 200, 403},
 	{"DELETE /api/v1/gateways/{gateway}", "", administrator, 200, 403},
+	{"POST /api/v1/webhooks", ` {"name":"target","url":"RECEIVER","events":["camera.online"]}`, administrator, 200, 403},
+	{"GET /api/v1/webhooks", "", administrator, 200, 403},
+	{"PATCH /api/v1/webhooks/{webhook}", ` {"url":"RECEIVER"}`, administrator, 204, 403},
+	{"POST /api/v1/webhooks/{webhook}/rotate", "", administrator, 200, 403},
+	{"POST /api/v1/webhooks/{webhook}/test", "", administrator, 200, 403},
+	{"DELETE /api/v1/webhooks/{webhook}", "", administrator, 204, 403},
 	{"POST /api/v1/caller-links", " {}", viewer, 409, 409},
 	{"POST /api/v1/cameras/{id}/end-link", "", viewer, 409, 404},
 	// No account may call the routes of gateways.
@@ -166,7 +173,7 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 	_, err := f.admin.CreateToken(t.Context(),
 		client.NewToken{Identity: client.Identity{Name: "target", Role: viewer, Groups: []string{"patrol"}}})
 	require.NoError(t, err)
-	period := f.waitForFootage(t, 1)
+	period, receiver := f.waitForFootage(t, 1), webhooktest.NewReceiver(t)
 
 	ranks := []client.Role{anonymous, viewer, client.RoleDispatcher, supervisor, administrator}
 	for _, caller := range []struct {
@@ -184,7 +191,7 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		alert, err := f.admin.AddEvent(t.Context(), 1, client.NewEvent{Kind: client.EventAlert})
 		require.NoError(t, err)
 		values := strings.NewReplacer("{event}", alert.ID,
-			"{id}", "1", "{hold}", hold.ID, "{request}", "0", "{group}", "patrol", "{account}", "target", "{gateway}", "target", "{profile}", "heap",
+			"{id}", "1", "{hold}", hold.ID, "{request}", "0", "{group}", "patrol", "{account}", "target", "{gateway}", "target", "{webhook}", "target", "RECEIVER", receiver.URL, "{profile}", "heap",
 			"{node}", f.Nodes()[2].Name, "PASSWORD", testPassword, "PERIOD", "start="+period.Start.String()+"&end="+period.End.String())
 
 		for _, route := range routeCases {

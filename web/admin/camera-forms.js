@@ -18,12 +18,16 @@ function showStreamKey({ name, stream_key: secret, pending }) {
   showSecret({ title: `Stream key of ${name}`, description, secret, fileName: `${name}.key` });
 }
 
-/** @param {{name: string, group: string}} camera */
+/** @param {{name: string, group: string, external_id?: string}} camera */
 function createCameraFields(camera) {
   const name = createElement("input", { required: true, value: camera.name });
   const { field, input: group } = createGroupField("Group", camera.group);
   group.placeholder = camera.group || "default";
-  return { fields: [createField("Name", name), ...field], readValues: () => ({ name: name.value, group: group.value }) };
+  const externalId = createElement("input", { value: camera.external_id ?? "", autocapitalize: "none" });
+  return {
+    fields: [createField("Name", name), ...field, createField("External ID", externalId, "Optional. The unit's ID in the dispatch system.")],
+    readValues: () => ({ name: name.value, group: group.value, external_id: externalId.value }),
+  };
 }
 
 /** @param {() => void} onChange */

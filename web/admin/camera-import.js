@@ -14,6 +14,7 @@ import { createErrorReport, createField, openForm } from "./forms.js";
  * @property {string} [preview_digest]
  * @property {number[]} [unused_key_cameras]
  * @property {number} updated_count
+ * @property {number} [external_id_count]
  * @property {number} unchanged_count
  * @property {string[]} [new_groups]
  * @property {string[]} [ignored_columns]
@@ -69,7 +70,7 @@ export function openImportForm(onChange) {
       + "Import the rest, or cancel. The Cameras page then offers to reissue only those keys.");
   };
   const submit = () => importFile().catch(reportFailure).finally(onChange);
-  const hint = "One row per camera, under the headings “name” and “group”. Cameras that exist keep their keys.";
+  const hint = "One row per camera, under the headings “name”, “group” and, optionally, “external ID”. Cameras that exist keep their keys.";
   const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit }, createField("CSV file", input, hint), preview, progress.element);
   submitButton.disabled = true;
 
@@ -92,13 +93,14 @@ function createPreview(result, onChange) {
   const changes = [...moved, ...added];
   const changeList = createPagedRegion("change", async (offset) => ({
     totalCount: changes.length,
-    table: createTable(changes.slice(offset, offset + PAGE_SIZE), "The file changes nothing.", {
+    table: createTable(changes.slice(offset, offset + PAGE_SIZE), result.external_id_count ? "The file changes only external IDs." : "The file changes nothing.", {
       Camera: (change) => change.name,
       Change: (change) => (change.old_group ? `Move from ${change.old_group} to ${change.group}` : `Add to ${change.group}`),
     }),
   }));
   const summary = createElement("p", { role: "status" },
     `${formatCount(added.length, "new camera")}, ${moved.length.toLocaleString()} to move to another group, `,
+    result.external_id_count ? `${result.external_id_count.toLocaleString()} with a new external ID, ` : "",
     `${result.unchanged_count.toLocaleString()} unchanged.`,
     newGroups && ` New groups: ${newGroups.join(", ")}.`,
     ignoredColumns && ` Ignored columns: ${ignoredColumns.join(", ")}.`);

@@ -22,6 +22,7 @@ import { openCameraUploadForm } from "./upload-forms.js";
  * @property {number} id
  * @property {string} revision That of the list from which it is.
  * @property {string} name
+ * @property {string} [external_id]
  * @property {string} group
  * @property {keyof typeof CAMERA_STATES} state
  * @property {{kind: keyof typeof SOURCE_LABELS, holder?: string, source_delay?: string, position?: Position}} [gateway]
@@ -94,7 +95,7 @@ export const CAMERA_COLUMNS = {
 
 /** @param {import("./main.js").PageContext} context */
 export function createCamerasPage({ isAdministrator }) {
-  const search = createElement("input", { type: "search", placeholder: "Name or group" });
+  const search = createElement("input", { type: "search", placeholder: "Name, group or external ID" });
   const group = createSelect({ "": "All groups" });
   const filter = createSelect(FILTERS);
   const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
@@ -112,7 +113,8 @@ export function createCamerasPage({ isAdministrator }) {
   }, (isEmpty) => reissueButton.hidden = !isEmpty);
   const columns = {
     ...CAMERA_COLUMNS,
-    Name: (/** @type {Camera} */ camera) => createElement("div", { className: "selectable" }, selection.createCheckbox(camera), CAMERA_COLUMNS.Name(camera)),
+    Name: (/** @type {Camera} */ camera) => createElement("div", { className: "selectable" }, selection.createCheckbox(camera), CAMERA_COLUMNS.Name(camera),
+      camera.external_id && createElement("small", { className: "muted", title: "External ID" }, camera.external_id)),
     "": createCameraActions,
   };
   const list = createPagedRegion("camera", async (offset, signal) => {

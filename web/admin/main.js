@@ -14,6 +14,7 @@ import { createSharingPage } from "./sharing.js";
 import { createTokensPage } from "./tokens.js";
 import { createUploadsPage } from "./uploads.js";
 import { createUsersPage } from "./users.js";
+import { createWebhooksPage } from "./webhooks.js";
 
 /**
  * @typedef {object} PageContext
@@ -31,6 +32,7 @@ const PAGES = [
   { id: "retention", title: "Retention", role: "supervisor", createPage: createRetentionPage },
   { id: "users", title: "Users", role: "administrator", createPage: createUsersPage },
   { id: "tokens", title: "API tokens", role: "administrator", createPage: createTokensPage },
+  { id: "webhooks", title: "Webhooks", role: "administrator", createPage: createWebhooksPage },
   { id: "audit", title: "Audit log", role: "administrator", createPage: createAuditPage },
   { id: "cluster", title: "Cluster", role: "viewer", createPage: createClusterPage },
   { id: "uploads", title: "Uploads", role: "viewer", createPage: createUploadsPage },

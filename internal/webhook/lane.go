@@ -1,0 +1,183 @@
+package webhook
+
+import (
+	"cmp"
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxInFlight limits the concurrent requests of one node on one lane.
+	maxInFlight = 8
+	// The pause after a failure doubles from minBackoff to maxBackoff.
+	minBackoff = 2 * time.Second
+	maxBackoff = 30 * time.Second
+)
+
+// laneKind separates the events of cameras, of which a storm makes thousands, from those that must not wait behind them.
+type laneKind uint8
+
+const (
+	laneUrgent laneKind = iota
+	laneCameras
+	laneCount
+)
+
+func (s subject) getLane() laneKind {
+	if s.Kind == subjectCamera {
+		return laneCameras
+	}
+	return laneUrgent
+}
+
+// computeBackoff shortens the pause by up to a quarter at random, so that the index nodes do not retry together.
+func computeBackoff(failureCount int) time.Duration {
+	backoff := min(minBackoff<<min(failureCount-1, 10), maxBackoff)
+	return backoff - rand.N(backoff/4)
+}
+
+// subjectQueue has the events of one subject that one webhook has not accepted, oldest first.
+type subjectQueue struct {
+	events []*event
+	// dueAt is when this node learned of the first event, or may repeat it.
+	dueAt        time.Time
+	failureCount int
+	// heapIndex is -1 while a request is in flight.
+	heapIndex int
+}
+
+// queueHeap has the queues whose first event this node has not tried yet before the others, and then the earliest due first.
+type queueHeap []*subjectQueue
+
+func (h queueHeap) Len() int { return len(h) }
+
+func (h queueHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	return cmp.Or(min(a.failureCount, 1)-min(b.failureCount, 1), a.dueAt.Compare(b.dueAt), cmp.Compare(a.events[0].Time, b.events[0].Time)) < 0
+}
+
+func (h queueHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *queueHeap) Push(element any) {
+	queue := element.(*subjectQueue)
+	queue.heapIndex, *h = len(*h), append(*h, queue)
+}
+
+func (h *queueHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	last.heapIndex, *h = -1, slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}
+
+// lane schedules one node's attempts for one kind of event of one webhook. It does no I/O.
+//
+// Each event backs off by itself, so one that the receiver refuses delays only its own subject. While the latest attempt has failed,
+// the lane also backs off as a whole, and repeats one event at a time. A new urgent event never waits for that.
+type lane struct {
+	kind          laneKind
+	queues        map[subject]*subjectQueue
+	waiting       queueHeap
+	pendingCount  int
+	inFlightCount int
+	failureCount  int
+	retryAt       time.Time
+	// peerDeliveredAt is when this node learned of the latest delivery by another.
+	peerDeliveredAt time.Time
+}
+
+func newLane(kind laneKind) *lane { return &lane{kind: kind, queues: map[subject]*subjectQueue{}} }
+
+func insertByTime(events []*event, added *event) []*event {
+	position, _ := slices.BinarySearchFunc(events, added, func(a, b *event) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), slices.Compare(a.ID[:], b.ID[:]))
+	})
+	return slices.Insert(events, position, added)
+}
+
+func (l *lane) addEvent(added *event, now time.Time) {
+	l.pendingCount++
+	if queue := l.queues[added.Subject]; queue != nil {
+		queue.events = insertByTime(queue.events, added)
+		return
+	}
+	l.queues[added.Subject] = &subjectQueue{events: []*event{added}, dueAt: now}
+	heap.Push(&l.waiting, l.queues[added.Subject])
+}
+
+// removeEvent reports whether removed was pending.
+func (l *lane) removeEvent(removed *event, now time.Time) bool {
+	queue := l.queues[removed.Subject]
+	if queue == nil || !slices.Contains(queue.events, removed) {
+		return false
+	}
+	isInFlight := queue.heapIndex < 0
+	if !isInFlight {
+		heap.Remove(&l.waiting, queue.heapIndex)
+	}
+	position := slices.Index(queue.events, removed)
+	if queue.events, l.pendingCount = slices.Delete(queue.events, position, position+1), l.pendingCount-1; position == 0 && queue.failureCount > 0 {
+		queue.dueAt, queue.failureCount = now, 0
+	}
+	if !isInFlight {
+		l.releaseQueue(removed.Subject, queue)
+	}
+	return true
+}
+
+func (l *lane) releaseQueue(about subject, queue *subjectQueue) {
+	if len(queue.events) == 0 {
+		delete(l.queues, about)
+	} else {
+		heap.Push(&l.waiting, queue)
+	}
+}
+
+// startAttempt returns the next event to send, or nil. delay is how long this node leaves an event to the nodes before it, counted
+// from the later of its due time and their latest delivery.
+func (l *lane) startAttempt(now time.Time, delay time.Duration) *event {
+	if len(l.waiting) == 0 || l.inFlightCount >= maxInFlight {
+		return nil
+	}
+	next := l.waiting[0]
+	isBackingOff := l.failureCount > 0 && (l.inFlightCount > 0 || now.Before(l.retryAt))
+	if now.Sub(next.dueAt) < delay || now.Sub(l.peerDeliveredAt) < delay || isBackingOff && (l.kind != laneUrgent || next.failureCount > 0) {
+		return nil
+	}
+	heap.Pop(&l.waiting)
+	l.inFlightCount++
+	return next.events[0]
+}
+
+// finishAttempt must follow each event of startAttempt. After a success, removeEvent must have preceded it.
+func (l *lane) finishAttempt(sent *event, hasFailed bool, now time.Time) {
+	queue := l.queues[sent.Subject]
+	l.inFlightCount--
+	if !hasFailed {
+		l.failureCount = 0
+	} else if l.failureCount == 0 || !now.Before(l.retryAt) { // Concurrent failures count as one.
+		l.failureCount++
+		l.retryAt = now.Add(computeBackoff(l.failureCount))
+	}
+	if hasFailed && len(queue.events) > 0 && queue.events[0] == sent {
+		queue.failureCount++
+		queue.dueAt = now.Add(computeBackoff(queue.failureCount))
+	}
+	l.releaseQueue(sent.Subject, queue)
+}
+
+// findOldest returns the time of the oldest pending event, or 0.
+func (l *lane) findOldest() (oldest media.Timestamp) {
+	for _, queue := range l.queues {
+		if len(queue.events) > 0 {
+			oldest = min(cmp.Or(oldest, queue.events[0].Time), queue.events[0].Time)
+		}
+	}
+	return oldest
+}
