@@ -70,6 +70,6 @@ wins a tie between users. A browser's download shows no error and no position, s
 | 1,000 replays, before | 728, 797, 779 | 2, 0, 1 | 448, 6,360, 628 | 3,518, 6,360, 2,266 | |
 | after | 0, 0, 0 | 0, 0, 0 | 28, 27, 94 | 155, 541, 1,011 | 4.0, 4.8, 31 |
 | 200 exports, before | 196, 195, 196 | Its only request, each time | | | |
-| after, two runs | 0, 0 | 0, 0 | 76, 70 | 96, 91 | 2.6, 2.5 |
+| after | 0, 0, 0 | 0, 0, 0 | 76, 70, 166 | 96, 91, 1,165 | 2.6, 2.5, 9.0 |
 
-The run of 31 s had a load average of 106 on 32 cores, at which the pacer is meant to slow reads.
+The last run had a load average of 106 on 32 cores, at which the pacer is meant to slow reads.
