@@ -49,7 +49,7 @@ func (c *Client) Talk(ctx context.Context, camera CameraID, packets <-chan Spoke
 		sent, hasEnded, err := exchangeTalk(ctx, stream, packets, func(status TalkStatus) {
 			total = status
 			total.SpokenMs, total.PlayedMs = earlier.SpokenMs+status.SpokenMs, earlier.PlayedMs+status.PlayedMs
-			if total.Message = total.Describe(); !total.IsFinal {
+			if total.Summarize(); !total.IsFinal {
 				report(total)
 			}
 		})

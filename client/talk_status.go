@@ -44,24 +44,25 @@ type TalkStatus struct {
 	// PlayedMs is the part of SpokenMs that the agent has confirmed as played.
 	SpokenMs int64 `json:"spoken_ms"`
 	PlayedMs int64 `json:"played_ms"`
-	// Message is the result of Describe.
+	// IsComplete says that the speaker has ended the talk, and that the unit has played it but for at most 100 ms or a fiftieth.
+	IsComplete bool `json:"complete,omitempty"`
+	// Message is the status in a sentence for the speaker.
 	Message string `json:"message"`
 }
 
 // maxUnnoticedLossMs is less than a short word.
 const maxUnnoticedLossMs = 100
 
-// IsComplete reports whether the speaker has ended the talk, and the unit has played it but for at most 100 ms or a twentieth.
-func (s TalkStatus) IsComplete() bool {
-	return s.State == TalkEnded && s.Detail == "" && s.hasPlayedAll()
+// Summarize sets IsComplete and Message from the other fields.
+func (s *TalkStatus) Summarize() {
+	s.IsComplete, s.Message = s.State == TalkEnded && s.Detail == "" && s.hasPlayedAll(), s.describe()
 }
 
-func (s TalkStatus) hasPlayedAll() bool {
-	return s.PlayedMs > 0 && s.SpokenMs-s.PlayedMs <= max(maxUnnoticedLossMs, s.SpokenMs/20)
+func (s *TalkStatus) hasPlayedAll() bool {
+	return s.PlayedMs > 0 && s.SpokenMs-s.PlayedMs <= max(maxUnnoticedLossMs, s.SpokenMs/50)
 }
 
-// Describe returns the status in a sentence for the speaker.
-func (s TalkStatus) Describe() string {
+func (s *TalkStatus) describe() string {
 	played := fmt.Sprintf("played %.1f s of %.1f s", float64(s.PlayedMs)/1000, float64(s.SpokenMs)/1000)
 	if s.State != TalkEnded {
 		text := cmp.Or(map[TalkState]string{

@@ -65,9 +65,9 @@ func talkToUnit(in invocation, id client.CameraID) error {
 	if len(readErrors) > 0 {
 		err = <-readErrors
 	}
-	if !final.IsComplete() && !clientFlags.json {
+	if !final.IsComplete && !clientFlags.json {
 		return errors.Join(errors.New(final.Message), err)
-	} else if !final.IsComplete() {
+	} else if !final.IsComplete {
 		err = errors.Join(errors.New(final.Message), err)
 	}
 	return errors.Join(in.printResult(final, func(table textTable) { table.addRow(final.Message + ".") }), err)

@@ -21,6 +21,8 @@ const durabilityTimeout = 2 * time.Second
 // auditActionLabels holds the actions that can be searched for, so that a misspelled one is an error
 // and not an empty result. A text search also matches the labels, which the console shows.
 var auditActionLabels = map[string]string{
+	"talk.start":          "Talked to the unit",
+	"talk.end":            "Finished talking",
 	"footage.view":        "Viewed live",
 	"footage.replay":      "Replayed",
 	"footage.export":      "Exported",

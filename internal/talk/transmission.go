@@ -214,6 +214,6 @@ func (t *Transmission) GetStatus(now media.Instant) client.TalkStatus {
 	default:
 		status.State = client.TalkReceiving
 	}
-	status.Message = status.Describe()
+	status.Summarize()
 	return status
 }

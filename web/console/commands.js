@@ -4,6 +4,7 @@ import { getClusterTime } from "../lib/clock.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
 import { openShareForm, openShareLinkList } from "../lib/share-links.js";
+import { TALK_KEY } from "../talk/talk-key.js";
 import { createCallerLink } from "./caller-link.js";
 import { describeFixAge, findNearest } from "./camera-state.js";
 import { focusTimeInput } from "./controls.js";
@@ -25,6 +26,7 @@ import { createViewLink } from "./view-url.js";
  * @property {import("./wall.js").Wall} wall
  * @property {import("./timeline.js").Timeline} timeline
  * @property {import("../map/map-panel.js").MapPanel} map
+ * @property {import("../talk/talk-key.js").TalkKey} talkKey
  * @property {boolean} isSupervisor
  */
 
@@ -39,7 +41,8 @@ const EXPORT_MARGIN_MS = 60_000;
  * @param {Views} views
  */
 export function createCommands(model, views) {
-  const commands = { ...createWallCommands(model, views), ...createPlaybackCommands(model, views) };
+  const commands = { ...createWallCommands(model, views), ...createPlaybackCommands(model, views),
+    talk: defineCommand("Hold to talk to the unit", TALK_KEY, () => views.talkKey.press()) };
   return { ...commands, showHelp: defineCommand("Keyboard shortcuts", "?", () => openKeyboardHelp(Object.values(commands))) };
 }
 

@@ -2,6 +2,7 @@ import { createElement } from "../lib/dom.js";
 import { includesRole } from "../lib/roles.js";
 import { MapPanel } from "../map/map-panel.js";
 import { LiveViewer } from "../stream/live-viewer.js";
+import { TalkKey } from "../talk/talk-key.js";
 import { CameraDirectory } from "./camera-directory.js";
 import { CameraPanel } from "./camera-panel.js";
 import { createCommands } from "./commands.js";
@@ -33,11 +34,12 @@ export function startConsole(container, session) {
   const cameraPanel = new CameraPanel(model);
   const timeline = new Timeline(model);
   const map = new MapPanel(model);
+  const talkKey = new TalkKey(model, session.user.role);
   /** @type {Wall} */
   const wall = new Wall(model, () => commands);
-  const commands = createCommands(model, { cameraPanel, wall, map, timeline, isSupervisor: includesRole(session.user.role, "supervisor") });
+  const commands = createCommands(model, { cameraPanel, wall, map, timeline, talkKey, isSupervisor: includesRole(session.user.role, "supervisor") });
   cameraPanel.addButton(createCommandButton("phone", commands.createCallerLink, "Ask a caller for video"));
-  const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
+  const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands, talkKey.button), timeline.element);
   container.append(cameraPanel.element, createElement("div", { className: "stage" }, wall.element, map.element), footer);
   bindKeys(commands, model.layout);
   reportReplayViews(model);

@@ -26,8 +26,9 @@ export function createCommandButton(icon, { label, key, run }, text) {
  * Returns the bar of playback and sharing controls.
  * @param {import("./console.js").Model} model
  * @param {import("./commands.js").Commands} commands
+ * @param {HTMLElement} talkButton
  */
-export function createControls({ playback }, commands) {
+export function createControls({ playback }, commands, talkButton) {
   const pauseButton = createCommandButton("pause", commands.togglePause);
   const icons = { pause: createIcon("pause"), play: createIcon("play") };
   const liveButton = createCommandButton("stepForward", commands.returnToLive, "Back to live");
@@ -51,7 +52,7 @@ export function createControls({ playback }, commands) {
       createCommandButton("stepForward", commands.stepForward), createCommandButton("forward", commands.advance, "30 s"),
       speedSelect, createTimeForm(playback), liveButton),
     createElement("div", { className: "row" },
-      createCommandButton("bookmark", commands.addBookmark),
+      talkButton, createCommandButton("bookmark", commands.addBookmark),
       createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("share", commands.shareCameras, "Share"),
       createCommandButton("download", commands.exportVideo, "Export"),
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));

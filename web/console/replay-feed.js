@@ -1,5 +1,6 @@
 import { getClusterTime, readClock } from "../lib/clock.js";
 import { AudioPlayer } from "../player/audio-player.js";
+import { SpeechPlayer } from "../player/speech-player.js";
 import { findEntryIndex, FrameBuffer } from "../stream/frame-buffer.js";
 import { COMMIT_MARGIN_MS, REORDER_MARGIN_MS, ReplayReader } from "../stream/replay-reader.js";
 import { describeDecodingError, describeSound, RECORDING_STATE_LABELS, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
@@ -37,6 +38,8 @@ export class ReplayFeed {
   #submitted = [];
   /** @type {AudioPlayer | undefined} */
   #audio;
+  /** @type {SpeechPlayer | undefined} */
+  #speech;
   #audioSubmittedUntil = -Infinity;
   #startedAt = readClock();
 
@@ -62,7 +65,10 @@ export class ReplayFeed {
     const hasAudio = isAudible && playback.speed === 1;
     if (hasAudio !== (this.#audio !== undefined)) {
       this.#audio?.close();
-      this.#audio = hasAudio ? new AudioPlayer(() => (playback.isPaused ? undefined : playback.position)) : undefined;
+      this.#speech?.close();
+      const readTime = () => (playback.isPaused ? undefined : playback.position);
+      this.#audio = hasAudio ? new AudioPlayer(readTime) : undefined;
+      this.#speech = hasAudio ? new SpeechPlayer(readTime) : undefined;
       this.#audioSubmittedUntil = -Infinity;
       this.#reader.close();
       this.#reader = this.#openReader();
@@ -72,6 +78,7 @@ export class ReplayFeed {
     this.#player.setPosition(playback.getTime());
     this.#submitVideo();
     this.#submitAudio();
+    this.#speech?.addRecords(this.#buffer.speechFrames);
   }
 
   /** @returns {import("./feeds.js").FeedStatus} */
@@ -86,7 +93,7 @@ export class ReplayFeed {
     // Near the present the live subscription has sound that the disks lack.
     const sound = audioGapReason && !this.#audio?.isPlaying ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);
     const isMuted = playback.audibleId === this.#cameraId && playback.speed !== 1;
-    const detail = playback.isPaused ? "Paused" : `${isMuted ? "No sound at " : sound}${playback.speed}× speed`;
+    const detail = playback.isPaused ? "Paused" : `${isMuted ? "No sound at " : this.#speech?.isPlaying ? "Dispatcher talking · " : sound}${playback.speed}× speed`;
     return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail };
   }
 
@@ -94,6 +101,7 @@ export class ReplayFeed {
     this.#player.onCodecsChange = undefined;
     this.#reader.close();
     this.#audio?.close();
+    this.#speech?.close();
     if (this.#subscription) this.#model.viewer?.unsubscribe(this.#subscription);
   }
 

@@ -74,10 +74,14 @@ function sliceRun(run, start, end) {
 /** The frames of one camera around a replay position. They may arrive in any order, and more than once. */
 export class FrameBuffer {
   /** @type {Record<string, Frame[]>} By the first track of their series. */
-  #frames = { video: [], low_video: [], audio: [] };
+  #frames = { video: [], low_video: [], audio: [], speech: [] };
 
   get audioFrames() {
     return this.#frames.audio;
+  }
+
+  get speechFrames() {
+    return this.#frames.speech;
   }
 
   /** @param {Frame} frame */

@@ -177,7 +177,7 @@ export class LiveSocket {
  * @param {AbortSignal} signal
  * @returns {Promise<WebSocket>}
  */
-function openSocket(address, { path, protocol }, signal) {
+export function openSocket(address, { path, protocol }, signal) {
   return new Promise((resolve, reject) => {
     // A subprotocol is the only request header that a page can set on a WebSocket.
     const socket = new WebSocket(`${address.replace(/^http/, "ws")}${API_PREFIX}${path}`, [protocol, `fieldcam.bearer.${getToken()}`]);

@@ -72,7 +72,7 @@ async function readResponse({ cameraId, hasAudio, codecs, period, signal: target
   const signal = AbortSignal.any([timeout, failover.signal, targetSignal ?? timeout]);
   const query = encodeRange(range);
   if (isLowRateOnly) query.set("track", "low_video");
-  else query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
+  else query.set("tracks", hasAudio ? "low_video,audio,speech" : "low_video");
   const response = await requestReplay(cameraId, query, signal, codecs, onQueued);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const [address] = getAddresses();
