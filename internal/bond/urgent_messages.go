@@ -8,8 +8,12 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// maxUrgentMessages limits the messages that wait for a working path. The oldest is dropped.
-const maxUrgentMessages = 4
+const (
+	// maxUrgentMessages limits the messages that wait for a working path. The oldest is dropped.
+	maxUrgentMessages = 4
+	// maxOriginAge is how long the clock offset of a path that is down stays valid. The clocks drift by at most 5 ms in that time.
+	maxOriginAge = 10 * time.Second
+)
 
 // SendUrgentMessage sends message once, before any frame and beside the message of SendMessage. It keeps message.
 func (s *Sender) SendUrgentMessage(message []byte) {
@@ -24,11 +28,10 @@ func (s *Sender) buildUrgentMessagePacket(now media.Instant, p *path, buffer []b
 
 // FindEarliestInstant returns a lower bound on the instant of a session time. It is early by the lowest delay of the uplinks, and
 // unknown until an ack of this session has reported an arrival.
-func (s *Sender) FindEarliestInstant(sessionTime time.Duration) (_ media.Instant, isKnown bool) {
+func (s *Sender) FindEarliestInstant(now media.Instant, sessionTime time.Duration) (_ media.Instant, isKnown bool) {
 	origin := estimate.DistantPast
 	for _, p := range s.presentPaths {
-		// The clocks may have drifted since a path went down.
-		if p.HasBase && !p.isDown {
+		if p.HasBase && (!p.isDown || now.Sub(p.stalledAt) < maxOriginAge) {
 			origin, isKnown = max(origin, p.DepartureOrigin), true
 		}
 	}

@@ -43,6 +43,8 @@ type Owner struct {
 	Directive wire.UploadDirective
 	// OnFrame receives every frame that the owner stores.
 	OnFrame func(now media.Instant, delivery media.Delivery)
+	// OnTalkMessage, if set, receives the receipts of speech and the agent's queries about alerts.
+	OnTalkMessage func(camera media.CameraID, message []byte)
 	// Status is the latest that the owner has had.
 	Status shard.CameraStatus
 
@@ -76,6 +78,12 @@ func (o *Owner) EditRecord(edit func(*record.Record)) {
 func (o *Owner) ReviewCamera() {
 	o.ensureNodes()
 	o.nodes[0].group.ReviewCameras([]media.CameraID{o.Key.Camera})
+}
+
+// GetGroup returns the owner's shards.
+func (o *Owner) GetGroup() *shard.Group {
+	o.ensureNodes()
+	return o.nodes[0].group
 }
 
 // IsUploaded reports whether the owner knows a request of Directive to be complete.
@@ -138,9 +146,10 @@ func (o *Owner) Poll(now media.Instant, send func(source uint32, datagram []byte
 func (o *Owner) pollNode(n *node, send func(source uint32, datagram []byte)) (hasInput bool) {
 	n.published = nil
 	n.ApplyEffects(n.Poll(o.now), &shard.Outputs{
-		Fanout:       n,
-		HandleReport: o.handleReport,
-		SendDatagram: func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
+		Fanout:            n,
+		HandleReport:      o.handleReport,
+		HandleTalkMessage: o.OnTalkMessage,
+		SendDatagram:      func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
 		SendMessage: func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
 			if o.IsMeshDown {
 				return true

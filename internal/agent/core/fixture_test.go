@@ -59,6 +59,8 @@ type fixture struct {
 	// isRelayed, if set, reports whether a datagram lands on another node than the owner.
 	isRelayed       func(Datagram) bool
 	ownerQueryCount int
+	// editFlight, if set, may delay each datagram, or drop it by returning false.
+	editFlight func(*flight) bool
 	// bind is set by startRoutedRun.
 	bind *testBind
 	// answerHello, if set, answers in place of the owner.
@@ -173,8 +175,8 @@ func (f *fixture) captureFrame() {
 }
 
 func (f *fixture) sendDatagram(toOwner bool, path int, port bond.PortIndex, datagram []byte) {
-	if !f.isOffline {
-		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, false, path, port, datagram})
+	if sent := (flight{f.now.Add(f.delays[path]), toOwner, false, path, port, datagram}); !f.isOffline && (f.editFlight == nil || f.editFlight(&sent)) {
+		f.flights = append(f.flights, sent)
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *Core) handleMessage(now media.Instant, message []byte) {
 
 // handleSpeech ignores a message whose age nothing bounds yet. The first ack of the session does, and the loss is then repaired.
 func (c *Core) handleSpeech(now media.Instant, message *wire.Speech) {
-	origin, isKnown := c.sender.FindEarliestInstant(message.Origin)
+	origin, isKnown := c.sender.FindEarliestInstant(now, message.Origin)
 	if !isKnown {
 		return
 	}
