@@ -31,6 +31,9 @@ const (
 	AlarmWebhookFailing AlarmKind = "webhook_failing" // Only administrators of all groups get it.
 	AlarmModemBudget    AlarmKind = "modem_budget"    // Only administrators get it.
 
+	AlarmQuarantine       AlarmKind = "quarantine"
+	AlarmUnappliedChanges AlarmKind = "unapplied_changes" // Only administrators get it.
+
 	AlarmArchiveError    AlarmKind = "archive_error"
 	AlarmArchiveStalled  AlarmKind = "archive_stalled"
 	AlarmArchiveMissing  AlarmKind = "archive_missing"   // Only administrators get it.

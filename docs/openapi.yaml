@@ -1225,6 +1225,37 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Find the cameras that were in an area during a period, as GeoJSON.
       x-role: viewer
+  /api/v1/restore:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RestoreStatus"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Whether the cluster is in quarantine after a restore, and the later changes that it has not applied.
+      x-role: administrator
+  /api/v1/restore/promote:
+    post:
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: End the quarantine of a restored cluster. Status 409 means that there was no restore, or that the old cluster has a quorum.
+      x-role: administrator
+  /api/v1/restore/unapplied-changes:
+    delete:
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Dismiss the changes that a restore has not applied.
+      x-role: administrator
   /api/v1/retention/confirm:
     post:
       parameters:
@@ -2168,6 +2199,8 @@ components:
             - gateway_copied
             - cameras_offline
             - webhook_failing
+            - quarantine
+            - unapplied_changes
           type: string
         message:
           type: string
@@ -3963,6 +3996,18 @@ components:
         - end
         - reason
         - track
+      type: object
+    RestoreStatus:
+      properties:
+        quarantined:
+          type: boolean
+        unapplied_changes:
+          items:
+            type: string
+          type: array
+      required:
+        - quarantined
+        - unapplied_changes
       type: object
     RetentionRequest:
       properties:

@@ -36,6 +36,7 @@ host:
 #  # With 0s, archived footage stays on the node until its space is needed.
 #  local_retention: 0s
 #  object_duration: 5m
+#  deletion_delay: 24h
 
 #api:
 #  listen: ":8443"

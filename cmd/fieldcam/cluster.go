@@ -27,7 +27,8 @@ const (
 
 func init() {
 	rootCommand.AddCommand(newCommandGroup("cluster", "Found, join, back up and restore a cluster; run these on a node's host",
-		newInitCommand(), newJoinCommand(), newJoinTokenCommand(), newAuthorityCommand(), newBackupCommand(), newRestoreCommand()))
+		newInitCommand(), newJoinCommand(), newJoinTokenCommand(), newAuthorityCommand(), newBackupCommand(), newRestoreCommand(),
+		newPromoteCommand(), newUnappliedChangesCommand()))
 }
 
 // addConfigFlag declares --config on command and returns the function that loads that file.

@@ -14,8 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/config"
 )
 
@@ -46,35 +48,53 @@ func newBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore [FILE]",
-		Short: "Recover a cluster that has lost its quorum, from a backup or this node's own state",
+		Short: "Restore a cluster, in quarantine, from a backup or this node's own state",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "restore even if a node has a newer state")
-	isDrill := command.Flags().Bool("drill", false, "rehearse on a spare host; no node of the real cluster follows this restore")
+	isDrill := command.Flags().Bool("drill", false, "refuse to replace the state of a real node; every restore is a drill until it is promoted")
 	identity := addIdentityFlag(command)
 	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {
+		tokenOp, apiToken := auth.NewRestoreToken()
 		savedAt, err := cluster.Restore(command.Context(), node, cluster.RestoreOptions{
 			BackupFile: cmp.Or(arguments...),
 			Identities: []age.Identity{identity},
 			Overwrite:  *overwrite,
 			IsDrill:    *isDrill,
-			Advance:    bootstrap.AdvanceCounters,
+			Rules:      bootstrap.RestoreRules,
+			Ops:        []control.Op{tokenOp},
 			Logger:     node.Log.NewLogger(command.ErrOrStderr()),
 		})
 		if err != nil {
 			return err
 		}
-		nextSteps := `Then start the other nodes. Those that still have their state_directory, know this node at this
-address and have no quorum follow it. On the others, run "fieldcam cluster join"
-with a new token from "fieldcam cluster token". Earlier join tokens are invalid.
-Later holds, revocations and other changes return from each node's data directories when it starts.
-No footage is deleted until an administrator runs "fieldcam retention confirm".`
-		if *isDrill {
-			nextSteps = `This is a drill. Join only spare hosts to it, with a token from "fieldcam cluster token".
-Afterward, erase their state_directory and data directories.`
+		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s, in quarantine:
+the cluster saves no video and deletes nothing. A drill stays so.
+1. Start %s with %s.
+2. Run "fieldcam cluster promote" here. Nodes that have their state_directory then follow.
+3. On each other node, run "fieldcam cluster join" with a new token from "fieldcam cluster token".
+4. Once all disks are back, do what the alarms of "fieldcam status" say.
+This administrator's API token is valid for a week, in case no earlier account is:
+  %s
+`, savedAt.Format(time.RFC1123), node.Name, startHint, apiToken)
+		return err
+	})
+}
+
+func newPromoteCommand() *cobra.Command {
+	return runWithConfig(&cobra.Command{
+		Use: "promote", Short: "End the quarantine of a restored cluster, and make it the real one", Args: cobra.NoArgs,
+	}, func(command *cobra.Command, node config.Node, _ []string) error {
+		err := control.ErrUnavailable
+		for start := time.Now(); errors.Is(err, control.ErrUnavailable) && time.Since(start) < joinTimeout && command.Context().Err() == nil; {
+			err = cluster.Promote(command.Context(), node) // The node may still be starting.
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the control state of %s.\nStart %s with %s.\n%s\n",
-			savedAt.Format(time.RFC1123), node.Name, startHint, nextSteps)
+		if errors.Is(err, control.ErrUnavailable) {
+			return fmt.Errorf("%w; run this on the restored node, once it has started", err)
+		} else if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), `Promoted the cluster. It saves video once two nodes run. "fieldcam status" names the remaining steps.`)
 		return err
 	})
 }

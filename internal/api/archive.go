@@ -28,7 +28,7 @@ func (s *Server) compareArchive(c *call) (noContent, error) {
 
 func (s *Server) takeOverArchive(c *call) (noContent, error) {
 	isConfirmed := c.query.readBool(confirmationParameter)
-	if err := cmp.Or(c.requireAllGroups(), c.query.err); err != nil {
+	if err := cmp.Or(c.requireAllGroups(), c.query.err, s.requirePromoted()); err != nil {
 		return noContent{}, err
 	}
 	if !isConfirmed {

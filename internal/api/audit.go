@@ -76,6 +76,8 @@ var auditActionLabels = map[string]string{
 	deleteWebhookAction:   "Deleted webhook",
 	"cluster.backup":      "Backed up cluster",
 	"cluster.restore":     "Restored cluster",
+	"cluster.promote":     "Promoted cluster",
+	"cluster.dismiss":     "Dismissed unapplied changes",
 	"cluster.token":       "Printed join token",
 	"cluster.rotate":      "Rotated join token",
 	"node.join":           "Joined node",

@@ -54,6 +54,8 @@ var keysByAction = map[string]string{
 	"hold.release":       holdKeys,
 	"retention.set":      retentionKeys,
 	"retention.confirm":  control.RestoreSchema.Prefix,
+	"cluster.promote":    control.SeedSchema.Prefix,
+	"cluster.dismiss":    "restore/unapplied/",
 	"archive.compare":    archive.HeadKey,
 	"archive.take_over":  archive.HeadKey,
 	"user.add":           userKeys,

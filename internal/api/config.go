@@ -34,6 +34,7 @@ import (
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
@@ -59,6 +60,8 @@ type Config struct {
 	HasQuorum func() bool
 	// DescribeRecovery returns the sentences that tell an operator how to regain the quorum.
 	DescribeRecovery func() string
+	Quarantine       Quarantine
+	UnappliedChanges restore.UnappliedChanges
 	// WaitUntilCopied waits until the earlier commits would survive a restore.
 	WaitUntilCopied func(context.Context) error
 	// Health returns what this node reports in its heartbeats.

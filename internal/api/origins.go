@@ -28,7 +28,7 @@ type listedOrigin struct {
 }
 
 var (
-	originSchema = control.Schema[listedOrigin]{Prefix: originKeys, Version: 1}
+	originSchema = control.Schema[listedOrigin]{Prefix: originKeys, Version: 1, Tracking: control.TrackWrites}
 	// originPattern admits only what is a single source in a Content-Security-Policy.
 	originPattern = regexp.MustCompile(`^(https?)://([a-z0-9_-]+(?:\.[a-z0-9_-]+)*)(?::([1-9]\d{0,4}))?/?$`)
 	defaultPorts  = map[string]string{"http": "80", "https": "443"}

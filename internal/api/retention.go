@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -45,7 +46,7 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 }
 
 func (s *Server) confirmRetention(c *call) (noContent, error) {
-	if err := c.requireAllGroups(); err != nil {
+	if err := cmp.Or(c.requireAllGroups(), s.requirePromoted()); err != nil {
 		return noContent{}, err
 	}
 	pause := s.Recording.Status().DeletionPause
@@ -114,7 +115,7 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 }
 
 func (s *Server) releaseHold(c *call) (noContent, error) {
-	if err := s.Store.Sync(c.ctx); err != nil {
+	if err := cmp.Or(s.Store.Sync(c.ctx), s.requirePromoted()); err != nil {
 		return noContent{}, err
 	}
 	id, holds := c.request.PathValue("hold"), s.Recording.ListHolds()

@@ -2,12 +2,13 @@
 // derives the index of its subcluster's cameras. Its methods are the steps of upload, eviction, deletion and verification; package recording
 // schedules them. Any node may run any step at any time, and may crash within it.
 //
-// It imports media, store, control, diskcall, pebblemonitor and bucket. Archive is safe for concurrent use. Run owns the
+// It imports media, store, control, restore, diskcall, pebblemonitor and bucket. Archive is safe for concurrent use. Run owns the
 // goroutines that probe the bucket and follow the log.
 //
 // The keys of a cluster begin with a name that is derived from its secret:
 //
 //	CLUSTER/GENERATION.generation                     empty; identifies the bucket
+//	CLUSTER/GENERATION.superseded                     another generation has inherited this one
 //	CLUSTER/GENERATION/objects/CAMERA/DAY/END-RANDOM  a store.Pack
 //	CLUSTER/GENERATION/manifests/NUMBER               a manifest
 //	CLUSTER/GENERATION/policies/RANDOM[.copy]         holds, retention rules and cameras
@@ -57,7 +58,10 @@ type Config struct {
 	// AdvanceCounters raises the epochs and camera IDs in Control past those that were issued before it was rolled back by
 	// at most elapsed.
 	AdvanceCounters func(ctx context.Context, elapsed time.Duration) error
-	Installation    Installation
+	// IsQuarantined, unless nil, reports whether the cluster may only read the bucket.
+	IsQuarantined func() bool
+	// DeletionDelay is the time from the announcement of a deletion to its tombstone. With 0 there is no announcement.
+	DeletionDelay time.Duration
 	// Store supplies the frames. The index is in one of its data directories, on FS.
 	Store  *store.Store
 	FS     vfs.FS
@@ -110,6 +114,9 @@ func New(config Config) *Archive {
 	a.nodes, a.index.isIndexerOf = control.NewNodeTable(config.Control, config.Logger, nil), a.isIndexerOf
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})
 	a.backups = control.NewTable(control.TableConfig[control.Backup]{Store: config.Control, Schema: control.BackupSchema, Logger: config.Logger})
+	if config.IsQuarantined == nil {
+		a.config.IsQuarantined = func() bool { return false }
+	}
 	if config.Bucket == nil {
 		a.config.Bucket, a.config.CheckBucket = noBucket{}, func(context.Context) error { return nil }
 		a.probeErr.store(ErrNoBucket)
@@ -121,7 +128,7 @@ func New(config Config) *Archive {
 func (a *Archive) Run(ctx context.Context, interval time.Duration) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, probe := range []func(context.Context){a.probeReads, a.probeWrites, a.detectRollback} {
+	for _, probe := range []func(context.Context){a.probeReads, a.probeWrites, a.detectOtherWriter} {
 		group.Go(func() {
 			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, interval) == nil {
 				probe(ctx)
@@ -163,6 +170,9 @@ func (a *Archive) Close() {
 	a.index.close()
 }
 
+// IsQuarantined is Config.IsQuarantined.
+func (a *Archive) IsQuarantined() bool { return a.config.IsQuarantined() }
+
 // Status is what one node knows of the archive. Its counts and comparisons are those of the node's subcluster.
 type Status struct {
 	Totals
@@ -180,8 +190,6 @@ type Status struct {
 	Error, WriteError string
 	// IsRefused is set if the bucket is unfit, or not the one that holds the archive. An outage does not clear it.
 	IsRefused bool
-	// NodeInstallation is Config.Installation.
-	NodeInstallation Installation
 }
 
 // GetStatus answers from memory.
@@ -193,7 +201,6 @@ func (a *Archive) GetStatus() Status {
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
 		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: cmp.Or(compared.StartedAt, h.getUncomparedSince()),
-		NodeInstallation: a.config.Installation,
 	}
 	if compared.RequestCount == h.ComparisonRequestCount {
 		status.ComparedAt = compared.StartedAt

@@ -38,10 +38,7 @@ type comparison struct {
 // listing only selects objects, so a stale one costs requests and decides nothing. It can take hours, so a call after
 // an error continues with the same camera. Calls must not overlap.
 func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack ReadBackFunc) error {
-	if err := a.checkInstallation(a.getCachedHead().Value); err != nil {
-		return err
-	}
-	if err := a.modifyHead(ctx, func(h *head) error { return a.inheritGenerations(ctx, h, false) }); err != nil {
+	if err := a.modifyHead(ctx, func(h *head) error { return a.inheritGenerations(ctx, h, h.Generation) }); err != nil {
 		return err
 	}
 	row, err := a.syncLog(ctx, true)

@@ -79,8 +79,8 @@ func TestRestoredClusterFindsTheNewestPolicyAfterALoss(t *testing.T) {
 			require.NoError(t, w.bucket.Delete(t.Context(), keys[len(keys)-test.indexFromEnd]))
 			var merged [][]control.Entry
 			for range 2 {
-				require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, func(_ context.Context, policy Policy) error {
-					merged = append(merged, policy.Entries)
+				require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, func(_ context.Context, entries []control.Entry) error {
+					merged = append(merged, entries)
 					return nil
 				}))
 			}

@@ -19,7 +19,8 @@ var errNothingExpired = errors.New("no object has expired")
 // PolicyLoader returns the present policy, and conditions that hold for as long as no hold or rule changes.
 type PolicyLoader func(context.Context) (store.Policy, []control.Op, error)
 
-// DeleteExpired deletes the objects of which every frame has expired: it commits their tombstones on the conditions of
+// DeleteExpired deletes the objects of which every frame had expired Config.DeletionDelay ago, and still has: it
+// commits their tombstones on the conditions of
 // the policy, stores that manifest, and only then deletes. The next call, on any node, finishes what has failed.
 func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (cleanupErr error) {
 	var cameras []media.CameraID
@@ -30,6 +31,10 @@ func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (c
 	cameras = slices.AppendSeq(cameras, maps.Keys(orphans))
 	slices.Sort(cameras)
 	cameras = slices.Compact(cameras)
+	loadPolicy, err := a.announceDeletions(ctx, cameras, loadPolicy)
+	if err != nil {
+		return err
+	}
 	for len(cameras) > 0 {
 		row, syncErr := a.syncLog(ctx, false)
 		if syncErr != nil && !errors.Is(syncErr, errManifestRefused) {

@@ -85,6 +85,7 @@ func (n *faultyNode) start(configured *buckettest.Memory) {
 	require.NoError(n.world.t, err)
 	n.Archive = New(Config{
 		Bucket: faultyBucket{configured, n}, Secret: testSecret, Control: faultyControl{n.cluster.control, n}, Store: local, FS: n.disk, Logger: logger,
+		DeletionDelay: n.world.deletionDelay, IsQuarantined: func() bool { return n.cluster.isQuarantined },
 		AdvanceCounters: func(context.Context, time.Duration) error {
 			n.cluster.advanceCount++
 			return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -16,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/restore"
 )
 
 // HeadKey is the key of the control row that exists once the cluster has an archive. Its revision orders the
@@ -38,12 +38,10 @@ type head struct {
 	Undeleted []uint64 `json:"undeleted,omitempty"`
 	// PendingTombstones are the objects whose deletion has begun while the bucket refused manifests.
 	PendingTombstones []ObjectID `json:"pending_tombstones,omitempty"`
-	// Installations has the last Config.Installation of each node.
-	Installations map[control.NodeID]string `json:"installations,omitempty"`
-	// FormerInstallations are the Installations of a restored state, until Start.
-	FormerInstallations []string `json:"former_installations,omitempty"`
-	// StateSavedAt is a time up to which the control state that began the generation had all changes, or zero.
-	StateSavedAt media.Timestamp `json:"state_saved_at,omitzero"`
+	// WasSuperseded is set, until Start, if another cluster has ended the last generation. Otherwise Start sets MustSupersede, until
+	// the inherited generations are marked. Two running clusters therefore do not end each other's generations for ever.
+	WasSuperseded bool `json:"was_superseded,omitempty"`
+	MustSupersede bool `json:"must_supersede,omitempty"`
 	// Inherited are the generations before a restore. Their clusters may still run, until IsTakenOver is set.
 	Inherited   []inheritedLog `json:"inherited,omitempty"`
 	IsTakenOver bool           `json:"is_taken_over,omitempty"`
@@ -83,8 +81,6 @@ type inheritedLog struct {
 	MinCount uint64 `json:"min_count"`
 	// MergedPolicy names the last of its policies that the control state includes.
 	MergedPolicy string `json:"merged_policy,omitempty"`
-	// MayBeDrill is set for a generation that only the bucket names, unless it is the first.
-	MayBeDrill bool `json:"may_be_drill,omitempty"`
 }
 
 func (h *head) isEmpty() bool { return h.Number == 0 && len(h.Inherited) == 0 }
@@ -114,8 +110,8 @@ func (a *Archive) getCachedHead() control.Row[head] {
 }
 
 // endGeneration returns the head that inherits the generation of h, and awaits Start.
-func (h *head) endGeneration(savedAt media.Timestamp) head {
-	next := head{StateSavedAt: savedAt, Inherited: slices.Clone(h.Inherited)}
+func (h *head) endGeneration() head {
+	next := head{Inherited: slices.Clone(h.Inherited)}
 	if h.Number > 0 {
 		next.Inherited = append(next.Inherited, inheritedLog{Generation: h.Generation, MinCount: h.Number - 1, MergedPolicy: h.Policy})
 	}
@@ -123,36 +119,24 @@ func (h *head) endGeneration(savedAt media.Timestamp) head {
 }
 
 // AdvanceForRestore returns the head of a restored cluster, which inherits the generation that it wrote before.
-func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
+func AdvanceForRestore(entry control.Entry, _ time.Duration) (control.Entry, error) {
 	h, err := control.Codec[head]{Version: headSchema.Version}.Decode(entry.Value)
-	next := h.endGeneration(media.NewTimestamp(time.Now().Add(-elapsed)))
-	next.FormerInstallations = slices.Sorted(maps.Values(h.Installations))
-	entry.Value = headSchema.PutOp("", next).Value
+	entry.Value = headSchema.PutOp("", h.endGeneration()).Value
 	return entry, err
 }
 
-// MergeHeads is the control.MergeFunc of the head. A restored cluster never continues an earlier generation, but it
-// inherits all those of surviving, whose nodes may have evicted footage to them.
-func MergeHeads(current, surviving control.Entry, _ bool) ([]byte, error) {
-	currentRow, currentErr := headSchema.DecodeEntry(current)
-	survivingRow, err := headSchema.DecodeEntry(surviving)
-	if err := cmp.Or(currentErr, err); err != nil {
-		return nil, err
+// MergeHeads inherits all generations of the other history, whose nodes may have evicted footage to them.
+var MergeHeads = headSchema.NewMergeFunc(func(m *control.Merge[head]) {
+	if m.Other == nil {
+		return
 	}
-	h, inherited := currentRow.Value, survivingRow.Value.endGeneration(0)
-	if !current.Exists() {
-		return headSchema.PutOp("", inherited).Value, nil
+	m.Current = cmp.Or(m.Current, &head{})
+	for _, log := range m.Other.endGeneration().Inherited {
+		if !slices.Contains(m.Current.listGenerations(), log.Generation) {
+			m.Current.Inherited, m.Current.IsTakenOver = append(m.Current.Inherited, log), false
+		}
 	}
-	added := slices.DeleteFunc(inherited.Inherited, func(log inheritedLog) bool { return slices.Contains(h.listGenerations(), log.Generation) })
-	if len(added) == 0 {
-		return current.Value, nil
-	}
-	for _, log := range added {
-		log.MayBeDrill = log.MayBeDrill || !h.isEmpty()
-		h.Inherited, h.IsTakenOver = append(h.Inherited, log), false
-	}
-	return headSchema.PutOp("", h).Value, nil
-}
+})
 
 // Start creates the cluster's generation if it has none.
 func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
@@ -160,40 +144,42 @@ func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
 	if row.Value.Generation != 0 {
 		return nil
 	}
-	h := row.Value.endGeneration(row.Value.StateSavedAt)
+	h := row.Value.endGeneration()
 	h.Generation = Generation(now.Time().Unix())<<32 | Generation(rand.Uint32())
-	if err := cmp.Or(a.probeBucket(ctx, h), a.inheritGenerations(ctx, &h, true)); err != nil {
+	if err := cmp.Or(a.probeBucket(ctx, h), a.inheritGenerations(ctx, &h, math.MaxUint64)); err != nil {
 		return err
 	}
 	for _, log := range h.Inherited {
 		h.Generation = max(h.Generation, (log.Generation>>32+1)<<32|h.Generation&math.MaxUint32) // The clock may be behind.
 	}
+	h.MustSupersede = len(h.Inherited) > 0 && !row.Value.WasSuperseded
 	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", h).IfRevision(row.Revision))
 	if errors.Is(err, control.ErrConflict) {
 		return nil // Another node has started it.
 	}
-	// Without a creation time, a spare container can have the ID of a node.
-	if own := a.config.Installation; err == nil && own.CreatedAt != 0 && slices.Contains(row.Value.FormerInstallations, own.ID) {
-		return a.recordRestore(ctx, h.Generation)
-	}
 	return err
 }
 
-// inheritGenerations adds to h the generations in the bucket that its backup did not know. Unless isNew, it leaves out
-// those that are newer than h, which belong to drills.
-func (a *Archive) inheritGenerations(ctx context.Context, h *head, isNew bool) error {
+// inheritGenerations adds to h the generations in the bucket that it lacks, up to last.
+func (a *Archive) inheritGenerations(ctx context.Context, h *head, last Generation) error {
 	for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.root, IsDelimited: true}) {
 		if err != nil {
 			return err
 		}
 		number, err := strconv.ParseUint(path.Base(entry.Key), 16, 64)
 		g := Generation(number)
-		if err == nil && strings.HasSuffix(entry.Key, "/") && !slices.Contains(h.listGenerations(), g) && (isNew || g < h.Generation) {
+		if err == nil && strings.HasSuffix(entry.Key, "/") && !slices.Contains(h.listGenerations(), g) && g <= last {
 			// A generation that has objects and no manifest has no marker yet.
-			if err := a.putMarker(ctx, g); err != nil {
+			_, err := a.config.Bucket.Stat(ctx, a.formatMarkerKey(g))
+			if errors.Is(err, bucket.ErrNotFound) {
+				err = a.putMarker(ctx, g)
+			}
+			if errors.Is(err, restore.ErrQuarantined) {
+				continue
+			} else if err != nil {
 				return err
 			}
-			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g, MayBeDrill: len(h.Inherited) > 0}), false
+			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g}), false
 		}
 	}
 	return nil

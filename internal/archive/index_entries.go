@@ -24,7 +24,9 @@ import (
 //	'd' camera, series, day       -> sequences that contain the frames of that day
 //	'n' camera, day               -> number of objects that end on that day
 //	't' tombstone period, ID      -> true
+//	'w'                           -> this node's deletionNotices
 const (
+	prefixNotices   = 'w'
 	prefixState     = 'h'
 	prefixHome      = 'a'
 	prefixCamera    = 'c'

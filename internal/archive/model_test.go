@@ -51,6 +51,10 @@ type world struct {
 	orphanKeys []string
 	// hasRefusedManifests allows the deletion of an expired object before its tombstone is in the bucket.
 	hasRefusedManifests bool
+	// deletionDelay applies to the nodes that start later.
+	deletionDelay time.Duration
+	// startsInQuarantine applies to the clusters that start later.
+	startsInQuarantine bool
 }
 
 type modelCluster struct {
@@ -60,7 +64,8 @@ type modelCluster struct {
 	expiry   store.Expiry
 	frames   []media.Frame
 	// advanceCount counts the calls of Config.AdvanceCounters.
-	advanceCount int
+	advanceCount  int
+	isQuarantined bool
 }
 
 func newWorld(t *testing.T) *world {
@@ -77,7 +82,7 @@ func (w *world) close() {
 
 // addCluster starts two nodes that hold frames.
 func (w *world) addCluster(frames []media.Frame, seed ...control.Op) {
-	c := &modelCluster{control: controltest.NewStore()}
+	c := &modelCluster{control: controltest.NewStore(), isQuarantined: w.startsInQuarantine}
 	c.verifier = New(Config{Bucket: w.bucket, Secret: testSecret, Control: c.control, Logger: slog.New(slog.DiscardHandler)})
 	w.commitOps(c, seed...)
 	for range 2 {
@@ -166,6 +171,10 @@ var nodeOperations = map[string]func(context.Context, *faultyNode) error{
 		return n.Evict(ctx, time.Nanosecond, n.ConfirmArchived)
 	},
 	"compare": func(ctx context.Context, n *faultyNode) error { return n.Compare(ctx, 1, n.uploader.ReadBack) },
+	"detect": func(ctx context.Context, n *faultyNode) error {
+		n.detectOtherWriter(ctx)
+		return n.Start(ctx, 1)
+	},
 	"inspect": func(ctx context.Context, n *faultyNode) error { return n.InspectSuspects(ctx, n.uploader.ReadBack) },
 	"upload": func(ctx context.Context, n *faultyNode) error {
 		err := n.uploader.SetPending(n.config.Store.Inventory(0))

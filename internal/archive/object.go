@@ -60,8 +60,9 @@ func (a *Archive) formatMarkerKey(g Generation) string {
 	return fmt.Sprintf("%s%016x.generation", a.root, g)
 }
 
-// formatRestoreKey returns the key that names the last generation that this node has started after a restore of its own cluster.
-func (a *Archive) formatRestoreKey() string { return a.root + a.config.Installation.ID + ".restore" }
+func (a *Archive) formatSupersededKey(g Generation) string {
+	return fmt.Sprintf("%s%016x.superseded", a.root, g)
+}
 
 func (a *Archive) formatPrefix(g Generation, kind string) string {
 	return fmt.Sprintf("%s%016x/%s/", a.root, g, kind)

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -15,7 +16,6 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/media"
 )
 
 // lostPolicySuffix ends the key of the object by which an administrator accepts the loss of a policy.
@@ -125,21 +125,17 @@ func findLastRevision(entries []control.Entry) (last control.Revision) {
 	return last
 }
 
-// Policy is an argument of SavePolicy in an inherited generation.
-type Policy struct {
-	Entries []control.Entry
-	// MayBeDrill is set unless its writer is the cluster from which this one was restored.
-	MayBeDrill bool
-	// KnownBefore is a time before which the writer created nothing itself, and the restored state had every change.
-	KnownBefore media.Timestamp
-}
-
-// MergeFunc adds a Policy to the control state.
-type MergeFunc func(context.Context, Policy) error
+// MergeFunc adds an argument of SavePolicy in an inherited generation to the control state.
+type MergeFunc func(context.Context, []control.Entry) error
 
 // MergePolicies follows the inherited logs, and calls merge with each of their policies that the control state does
 // not include yet. With takesOver, it then makes their objects this cluster's own: their clusters must be gone.
 func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge MergeFunc) error {
+	if takesOver { // An earlier release marked no generation when it began another.
+		if err := a.modifyHead(ctx, func(h *head) error { return a.inheritGenerations(ctx, h, math.MaxUint64) }); err != nil {
+			return err
+		}
+	}
 	row, err := a.syncLog(ctx, true)
 	if err != nil {
 		return err
@@ -153,7 +149,7 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 		key, entries, err := a.findNewPolicy(ctx, row.Value, log, cursor.Policy)
 		if err == nil && key != "" {
 			merged[i].MergedPolicy = key
-			err = merge(ctx, Policy{entries, log.MayBeDrill, min(row.Value.StateSavedAt, log.Generation.getStartTime())})
+			err = merge(ctx, entries)
 		}
 		if err != nil {
 			return fmt.Errorf("merge the holds, retention rules and cameras in %q: %w", a.formatPrefix(log.Generation, "policies"), err)
@@ -162,18 +158,14 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 	if !takesOver && slices.Equal(merged, row.Value.Inherited) {
 		return nil
 	}
-	err = a.modifyHead(ctx, func(h *head) error {
+	return a.modifyHead(ctx, func(h *head) error {
 		if !slices.Equal(h.listGenerations(), row.Value.listGenerations()) {
 			return control.ErrConflict
 		}
 		if len(merged) == 0 {
 			return ErrNothingInherited
 		}
-		h.Inherited, h.IsTakenOver = merged, h.IsTakenOver || takesOver
+		h.Inherited, h.IsTakenOver, h.MustSupersede = merged, h.IsTakenOver || takesOver, h.MustSupersede || takesOver
 		return nil
 	})
-	if err == nil && takesOver {
-		a.closeInheritedLogs(ctx, merged)
-	}
-	return err
 }

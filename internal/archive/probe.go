@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -142,8 +143,8 @@ type writeHealth struct {
 }
 
 func (a *Archive) putKey(ctx context.Context, key string, content io.Reader) error {
-	if err := a.checkInstallation(a.getCachedHead().Value); err != nil {
-		return err
+	if a.config.IsQuarantined() {
+		return restore.ErrQuarantined
 	}
 	err := a.config.Bucket.Put(ctx, key, content)
 	if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, bucket.ErrMisconfigured) {
@@ -157,6 +158,9 @@ func (a *Archive) putMarker(ctx context.Context, g Generation) error {
 }
 
 func (a *Archive) deleteKey(ctx context.Context, key string) error {
+	if a.config.IsQuarantined() {
+		return restore.ErrQuarantined
+	}
 	err := a.config.Bucket.Delete(ctx, key)
 	if err != nil {
 		a.writes.undeletedKey.Store(&key)

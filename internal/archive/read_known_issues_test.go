@@ -42,13 +42,3 @@ func TestKnownIssueHangingTablesAfterAReadableOneCostOneTimeout(t *testing.T) {
 		require.LessOrEqual(t, time.Since(start), tableTimeout, "duration of listExpiredExtents")
 	})
 }
-
-// The nodes 0 and 1 keep their head unchanged, which is the result of MergeHeads in 997b6b5.
-func TestKnownIssueFootageOfARestoreAbandonedUnderAnEarlierReleaseIsInherited(t *testing.T) {
-	w := newWorld(t)
-	defer w.close()
-	w.runScript("capture, backup, upload 0, restore, capture 2, upload 2, evict 2")
-	w.nodes[2].requireArchived(0, 2*framesPerCapture)
-	require.NoError(t, w.nodes[0].MergePolicies(t.Context(), true, nil))
-	w.nodes[0].requireArchived(0, 2*framesPerCapture)
-}

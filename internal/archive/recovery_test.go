@@ -150,8 +150,8 @@ func TestNewestPolicySurvivesTheLossOfItsObjectOrManifest(t *testing.T) {
 
 			w.runScript("compare 2")
 			var merged []control.Entry
-			require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, func(_ context.Context, policy Policy) error {
-				merged = policy.Entries
+			require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, func(_ context.Context, entries []control.Entry) error {
+				merged = entries
 				return nil
 			}))
 			require.Equal(t, expected, merged)

@@ -91,7 +91,7 @@ func (u *Uploader) removePending(camera media.CameraID, removed media.SequenceSe
 // UploadNewest archives the newest pending frames of every camera, one object for each, and reports whether there
 // were any. What fails stays pending for one more attempt, and then awaits SetPending.
 func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err error) {
-	if err := cmp.Or(u.Archive.probeErr.load(), u.Archive.writes.putErr.load(), u.Archive.checkInstallation(u.Archive.getCachedHead().Value)); err != nil {
+	if err := cmp.Or(u.Archive.probeErr.load(), u.Archive.writes.putErr.load()); err != nil {
 		return false, err
 	}
 	// Nothing more is written while manifests fail, since the objects would stay unknown.

@@ -1,73 +1,79 @@
 package auth
 
 import (
-	"cmp"
 	"crypto/rand"
+	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// MergeUsers is the control.MergeFunc of users. In a conflict, the later password, role and groups win, and
-// sessions that either side has ended stay ended. A user that either side has disabled or deleted is disabled.
-func MergeUsers(current, surviving control.Entry, isConflict bool) ([]byte, error) {
-	if !isConflict {
-		return surviving.Value, nil
+// restoreTokenLifetime leaves the time for every disk to return, and for the accounts to be entered again.
+const restoreTokenLifetime = 7 * 24 * time.Hour
+
+// NewRestoreToken returns the write of an administrator's API token that no other history knows, and its secret. A merge may
+// withdraw all other administrators, since it does not add their successors.
+func NewRestoreToken() (control.Op, string) {
+	name, now := "restore-"+NormalizeName(rand.Text()[:6]), time.Now()
+	account, secret := Account{name, Grant{RoleAdministrator, []string{AllGroups}}, "cluster restore", now}, newTokenSecret(name)
+	return tokenSchema.PutOp(name, Token{account, now.Add(restoreTokenLifetime), computeDigest(secret)}), secret
+}
+
+// MergeTokens revokes a token that the other history has revoked or replaced, and adds none.
+var MergeTokens = tokenSchema.NewMergeFunc(func(m *control.Merge[Token]) {
+	if m.IsChanged && m.Current != nil && (m.Other == nil || m.Other.CreatedAt.After(m.Current.CreatedAt) && !m.IsQuarantined) {
+		m.Current = nil
 	}
-	presentRow, presentErr := userSchema.DecodeEntry(current)
-	earlierRow, err := userSchema.DecodeEntry(surviving)
-	present, earlier := presentRow.Value, earlierRow.Value
-	merged := present
+	if m.IsChanged && m.Current == nil && m.Other != nil {
+		m.ListUnapplied("API token %q was created, as %s of the groups %q.", m.Name, m.Other.Role, m.Other.Groups)
+	}
+})
+
+// MergeUsers applies what the other history has withdrawn from a user, and the later password. It gives no right.
+var MergeUsers = userSchema.NewMergeFunc(func(m *control.Merge[User]) {
+	current, other := m.Current, m.Other
 	switch {
-	case earlier.CreatedAt.After(present.CreatedAt): // The name was given to a new account.
-		merged = earlier
-	case earlier.CreatedAt.Equal(present.CreatedAt):
-		merged.adoptLaterFields(earlier)
+	case !m.IsChanged || current == nil && other == nil:
+	case current == nil && other.Disabled: // Single sign-on would create it again.
+		m.Current = other
+	case m.IsQuarantined:
+		if current != nil && !current.Disabled && (other == nil || other.Disabled) {
+			current.Disabled, current.Generation = true, rand.Text()
+		}
+	case other == nil:
+		m.Current = nil
+	case current == nil || other.CreatedAt.After(current.CreatedAt): // The name was given to a new account.
+		if m.Current = nil; other.Disabled {
+			m.Current = other
+		} else if other.OIDCSubject == "" {
+			m.ListUnapplied("User %q was added, as %s of the groups %q.", m.Name, other.Role, other.Groups)
+		}
+	case other.CreatedAt.Before(current.CreatedAt):
+		current.Disabled = current.Disabled || other.Disabled
+	default:
+		if current.Disabled && !other.Disabled {
+			m.ListUnapplied("User %q was enabled.", m.Name)
+		}
+		if !current.Includes(other.Grant) && other.OIDCSubject == "" {
+			m.ListUnapplied("User %q was %s of the groups %q.", m.Name, other.Role, other.Groups)
+		}
+		current.restrictTo(other)
 	}
-	merged.Disabled = present.Disabled || earlier.Disabled || !surviving.Exists()
-	if present.Generation != earlier.Generation {
-		merged.Generation = rand.Text()
-	}
-	return userSchema.PutOp(presentRow.Name, merged).Value, cmp.Or(presentErr, err)
-}
+})
 
-// MergeAbandonedUser keeps the current password, role and groups, and disables a user that an abandoned restore has disabled.
-// The revisions of that restore are dropped, because they may exceed those of later changes.
-func MergeAbandonedUser(current, abandoned control.Entry) ([]byte, error) {
-	other, err := userSchema.DecodeEntry(abandoned)
-	if !current.Exists() {
-		other.Value.PasswordRevision, other.Value.RoleRevision, other.Value.GroupsRevision = 0, 0, 0
-		return userSchema.PutOp(other.Name, other.Value).Value, err
+func (u *User) restrictTo(other *User) {
+	if u.Role.Includes(other.Role) {
+		u.Role = other.Role
 	}
-	present, presentErr := userSchema.DecodeEntry(current)
-	if other.Value.Disabled && !present.Value.Disabled {
-		present.Value.Disabled, present.Value.Generation = true, rand.Text()
+	if u.CoversGroup(AllGroups) {
+		u.Groups = other.Groups
 	}
-	return userSchema.PutOp(present.Name, present.Value).Value, cmp.Or(presentErr, err)
-}
-
-// AdoptLostEdits is the control.RollbackMergeFunc of users. Both entries may have the same revisions above rollbackRevision, so a
-// field of later with such a revision wins, unless the field was edited after the restore.
-func AdoptLostEdits(later, lost control.Entry, rollbackRevision control.Revision) ([]byte, error) {
-	lostRow, err := userSchema.DecodeEntry(lost)
-	if err != nil {
-		return nil, err
+	u.Groups = slices.DeleteFunc(u.Groups, func(group string) bool { return !other.CoversGroup(group) })
+	u.OIDCGroups = slices.DeleteFunc(u.OIDCGroups, func(group string) bool { return !slices.Contains(other.OIDCGroups, group) })
+	if other.PasswordChangedAt >= u.PasswordChangedAt { // Both are zero if an earlier release has changed it.
+		u.Password, u.PasswordChangedAt = other.Password, other.PasswordChangedAt
 	}
-	for _, revision := range []*control.Revision{&lostRow.Value.PasswordRevision, &lostRow.Value.RoleRevision, &lostRow.Value.GroupsRevision} {
-		*revision = control.ClampLostRevision(*revision, rollbackRevision)
-	}
-	lost.Value = userSchema.PutOp(lostRow.Name, lostRow.Value).Value
-	return MergeUsers(lost, later, true)
-}
-
-// adoptLaterFields prefers other at equal revisions, because earlier releases changed a field and not its revision.
-func (u *User) adoptLaterFields(other User) {
-	if other.PasswordRevision >= u.PasswordRevision {
-		u.Password, u.PasswordRevision = other.Password, other.PasswordRevision
-	}
-	if other.RoleRevision >= u.RoleRevision {
-		u.Role, u.RoleRevision = other.Role, other.RoleRevision
-	}
-	if other.GroupsRevision >= u.GroupsRevision {
-		u.Groups, u.GroupsRevision = other.Groups, other.GroupsRevision
+	if u.Disabled = u.Disabled || other.Disabled; u.Generation != other.Generation { // Either side may have ended the other's sessions.
+		u.Generation = rand.Text()
 	}
 }

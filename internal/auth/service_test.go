@@ -67,7 +67,7 @@ func TestFirstAdministratorHasRandomSecretsThatAreNotStored(t *testing.T) {
 	_, err := f.Authenticate(t.Context(), other.APIToken)
 	requireCode(t, apierror.Unauthenticated, err)
 
-	f.store.Watch("", func(update control.Update) {
+	f.store.Watch("auth/", func(update control.Update) {
 		require.Len(t, update.Entries, 2)
 		for _, entry := range update.Entries {
 			require.NotContains(t, string(entry.Value), f.credentials.Password)

@@ -26,7 +26,7 @@ type Token struct {
 }
 
 var (
-	tokenSchema     = control.Schema[Token]{Prefix: "auth/tokens/", Version: 1}
+	tokenSchema     = control.Schema[Token]{Prefix: "auth/tokens/", Version: 1, Tracking: control.TrackWrites}
 	errUnknownToken = apierror.Errorf(apierror.Unauthenticated, "the API token is unknown or was revoked")
 )
 

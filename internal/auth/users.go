@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
@@ -22,14 +23,11 @@ type User struct {
 	OIDCGroups []string `json:"oidc_groups,omitempty"`
 	// Generation is random. Replacing it ends all of the user's sessions.
 	Generation string `json:"generation"`
-	// Each of these is the revision of the row, or of a later resume, before the last change of that field. It orders changes
-	// across a restore or a rollback.
-	PasswordRevision control.Revision `json:"password_revision,omitempty"`
-	RoleRevision     control.Revision `json:"role_revision,omitempty"`
-	GroupsRevision   control.Revision `json:"groups_revision,omitempty"`
+	// PasswordChangedAt orders passwords across a restore. It is zero for the first password, and always rises.
+	PasswordChangedAt int64 `json:"password_changed_at_ns,omitempty"`
 }
 
-var userSchema = control.Schema[User]{Prefix: "auth/users/", Version: 1}
+var userSchema = control.Schema[User]{Prefix: "auth/users/", Version: 1, Tracking: control.TrackWrites}
 
 // UserUpdate changes the fields that are not empty or nil.
 type UserUpdate struct {
@@ -87,7 +85,7 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 		if update.OnRead != nil {
 			update.OnRead(*user)
 		}
-		user.applyUpdate(update, hash, max(row.Revision, control.FindLastResume(s.store)))
+		user.applyUpdate(update, hash)
 		// No one can reduce their own permissions, so the last administrator cannot be lost.
 		if actor.Name == name && (user.Disabled || !user.Includes(actor.Grant)) {
 			return errOwnAccount
@@ -97,15 +95,15 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 	return row.Value, err
 }
 
-func (u *User) applyUpdate(update UserUpdate, password *passwordHash, revision control.Revision) {
-	if update.Role != "" && update.Role != u.Role {
-		u.Role, u.RoleRevision = update.Role, revision
+func (u *User) applyUpdate(update UserUpdate, password *passwordHash) {
+	if update.Role != "" {
+		u.Role = update.Role
 	}
-	if update.Groups != nil && !slices.Equal(update.Groups, u.Groups) {
-		u.Groups, u.GroupsRevision = update.Groups, revision
+	if update.Groups != nil {
+		u.Groups = update.Groups
 	}
 	if password != nil {
-		u.Password, u.PasswordRevision = password, revision
+		u.Password, u.PasswordChangedAt = password, max(time.Now().UnixNano(), u.PasswordChangedAt+1)
 	}
 	if update.Disabled != nil {
 		u.Disabled = *update.Disabled

@@ -37,7 +37,7 @@ func listSchemaPrefixes(t *testing.T) (prefixes []string) {
 }
 
 func TestEveryKindOfControlRecordHasARestoreRule(t *testing.T) {
-	restoredByPackageCluster := []string{"cluster/", "cluster/nodes/", "restore/pending", "restore/sources/"}
-	require.ElementsMatch(t, listSchemaPrefixes(t), slices.AppendSeq(restoredByPackageCluster, maps.Keys(restoreRules)),
-		"each control.Schema needs an entry in restoreRules")
+	withoutRule := []string{"cluster/", "cluster/nodes/", "restore/pending", "restore/sources/", "restore/unapplied/", "restore/untracked"}
+	require.ElementsMatch(t, listSchemaPrefixes(t), slices.AppendSeq(withoutRule, maps.Keys(RestoreRules.ByPrefix)),
+		"each control.Schema needs an entry in RestoreRules")
 }

@@ -40,7 +40,7 @@ func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog
 	record.LastNodeID = 1
 	self := applyConfig(control.NodeInfo{ID: record.LastNodeID, Voter: true, Movable: true}, node)
 	b := bootstrapper{directory: directory, node: node, logger: logger, record: record, self: self, lineage: member.Lineage(0).Next(time.Now())}
-	if initResult.AuthorityPEM, err = b.bootstrapEtcd(ctx, seed); err != nil {
+	if initResult.AuthorityPEM, err = b.bootstrapEtcd(ctx, control.AddChangeMarkers(seed)); err != nil {
 		return InitResult{}, err
 	}
 	initResult.JoinToken, err = formatJoinToken(record, self.ID, []control.NodeInfo{self})

@@ -18,7 +18,7 @@ import (
 
 // catchUp brings the node up to date with a quorum, once, and then closes c.catchUpDone.
 func (c *Cluster) catchUp(ctx context.Context) {
-	copied := c.copies.readNewestCopy()
+	copied := c.copies.ReadNewest()
 	for {
 		err := control.ErrUnavailable
 		if c.HasQuorum() && c.store.isVerified() {
@@ -37,7 +37,8 @@ func (c *Cluster) catchUp(ctx context.Context) {
 			err = c.mergeFork(ctx)
 		}
 		if err == nil {
-			c.copies.start(ctx, &c.tasks)
+			c.hasStartedCopies.Store(true)
+			c.copies.Start(ctx, &c.tasks, c.IsQuarantined)
 		}
 		if err == nil || errors.Is(err, errDuplicateNode) {
 			c.catchUpError = err
@@ -122,10 +123,10 @@ func isClosed(channel <-chan struct{}) bool {
 func (c *Cluster) DescribeRecovery() string { return c.supervisor.describeRecovery() }
 
 func (s *supervisor) describeRecovery() string {
-	const command = "stop one running node, run `fieldcam cluster restore` on it, and start it again."
+	const command = "stop one running node, run `fieldcam cluster restore` on it, start it again, and run `fieldcam cluster promote` there."
 	if self, _ := s.store.nodes.Get(s.store.endpoints.self); s.store.isAheadOfEtcd() {
 		return fmt.Sprintf("The voters have lost confirmed changes that %[1]s still has, so deletion is paused. "+
-			"Stop all nodes, run `fieldcam cluster restore` on %[1]s, start it, and then start the others.", self.Name)
+			"Stop all nodes, run `fieldcam cluster restore` on %[1]s, start it, run `fieldcam cluster promote` there, and then start the others.", self.Name)
 	}
 	if s.isBehindCopies.Load() {
 		return "Its state_directory is older than its data directories. Start the other nodes. To go on without them, " + command
@@ -137,6 +138,10 @@ func (s *supervisor) describeRecovery() string {
 	if others := s.prober.findFailedNodes(pki.ErrOtherRelease); len(others) > 0 {
 		return "Another release of fieldcam runs on " + s.formatNodeNames(slices.Sorted(maps.Keys(others))) +
 			". Stop all nodes, and start them with the same release."
+	}
+	if restored := s.prober.findFailedNodes(errPeerQuarantined); len(restored) > 0 {
+		return "A restored cluster is in quarantine on " + s.formatNodeNames(slices.Sorted(maps.Keys(restored))) +
+			". Unless it is a drill, run `fieldcam cluster promote` there."
 	}
 	var diskFaults []string
 	for _, node := range s.store.nodes.List() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/restore"
 )
 
 // startTimeout is how long Open waits for a quorum and for all voters.
@@ -31,20 +33,12 @@ var ErrRemoved = errors.New("this node has been removed from the cluster; run `f
 // Config configures a Cluster.
 type Config struct {
 	Node config.Node
-	// MergeEntry carries the changes in the data directories across a restore.
-	MergeEntry control.MergeFunc
-	// MergeAbandonedEntry replaces MergeEntry for the state of an abandoned restore, such as a drill.
-	MergeAbandonedEntry control.MergeFunc
-	// MergeLostEntry adds the edits that a rollback of the voters has lost to an entry that has changed since.
-	MergeLostEntry control.RollbackMergeFunc
+	// RestoreRules merge the copies in the data directories after a restore.
+	RestoreRules restore.Rules
 	// CheckMount, unless nil, fails for a data directory that may be a mount point without its disk.
 	CheckMount func(dataDirectory string) error
-	// ShortensRetention reports whether a change of the existing entry before to after can end the life of footage.
-	ShortensRetention func(before, after control.Entry) bool
-	// ListRequiredKeys returns the keys that a merge must keep together with an entry.
-	ListRequiredKeys func(control.Entry) []string
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Cluster is one node's membership of a cluster.
@@ -52,7 +46,7 @@ type Cluster struct {
 	config     Config
 	directory  *statedir.Directory
 	store      *store
-	copies     *stateCopies
+	copies     *restore.Copies
 	supervisor *supervisor
 	server     *http.Server
 	metrics    metrics
@@ -67,8 +61,7 @@ type Cluster struct {
 	catchUpDone  chan struct{}
 	catchUpError error
 
-	// openedRevision is that of the state from which the node started.
-	openedRevision control.Revision
+	hasStartedCopies atomic.Bool
 
 	admissionMutex sync.Mutex
 	// saveMutex serializes saveState and guards savedRevision.
@@ -114,12 +107,12 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.savedRevision, c.openedRevision = state.Snapshot.Revision, state.Snapshot.Revision
+	c.savedRevision = state.Snapshot.Revision
 	if c.store, err = newStore(state, node, logger); err != nil {
 		return err
 	}
 	c.unsavedChanges = c.store.mirror.NewTracker()
-	if c.copies, err = newStateCopies(c.config, c.store); err != nil {
+	if c.copies, err = newCopies(c.config, c.store); err != nil {
 		return err
 	}
 	if row, listed := c.store.nodes.Get(state.Node); listed && !strings.EqualFold(row.Name, node.Name) {
@@ -178,7 +171,7 @@ func (c *Cluster) Close() error {
 	c.tasks.Wait()
 	isRemoved := c.isRemoved() || c.supervisor.checkRemovalOnce()
 	if isClosed(c.rolledBack) {
-		c.copies.removeForked() // A write may have been in progress.
+		c.removeForkedCopies() // A write may have been in progress.
 	}
 	if running := c.store.endpoints.local.Load(); running != nil {
 		if err := handOverLeadership(running, c.Self().ID, c.supervisor.prober.measureSilences(c.store.nodes.List())); err != nil {

@@ -7,28 +7,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/media"
 )
-
-func TestCopyOfAnIdleClusterShowsThatItIsStillInUse(t *testing.T) {
-	t.Parallel()
-	n := startTestCluster(t, 1).nodes[0]
-	n.copies.refreshInterval.Store(int64(testPollInterval))
-	n.putValue("key", "the last commit")
-	require.NoError(t, n.WaitUntilCopied(t.Context()))
-	for range 2 {
-		idleAt := media.NewTimestamp(time.Now())
-		require.Eventually(t, func() bool {
-			snapshot, err := n.copies.readCopy(n.copies.directories[0])
-			return err == nil && snapshot.InUseAt > idleAt
-		}, testTimeout, testPollInterval)
-	}
-}
 
 func TestDirectoryWithoutItsDiskGetsNoCopyAndIsMergedOnceMounted(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -30,15 +31,14 @@ func isPrefixOf(earlier *control.Mirror, later control.Update) bool {
 	revision := earlier.Revision()
 	return revision <= later.Revision && !slices.ContainsFunc(later.Entries, func(entry control.Entry) bool {
 		known := earlier.Lookup(entry.Key)
-		return entry.Revision <= revision && isCopied(entry.Key) && (known.Revision != entry.Revision || !bytes.Equal(known.Value, entry.Value))
+		return entry.Revision <= revision && restore.IsCopied(entry.Key) && (known.Revision != entry.Revision || !bytes.Equal(known.Value, entry.Value))
 	})
 }
 
 // adoptCopyIfAhead makes a data directory's copy the source for a restore, if etcd has lost some of its commits.
 func (s *store) adoptCopyIfAhead(copied control.Update) error {
-	history, err := readHistory(copied)
 	lineage := s.getLineageState()
-	if err != nil || member.GetLineage(copied.Revision) != lineage.Number || history.restoreIDs[lineage.Number] != lineage.RestoreID ||
+	if member.GetLineage(copied.Revision) != lineage.Number || control.FindSeed(copied.Entries).Name != lineage.RestoreID ||
 		!hasSeveralVoters(listNodes(copied)) {
 		return nil
 	}
@@ -48,7 +48,7 @@ func (s *store) adoptCopyIfAhead(copied control.Update) error {
 	if isPrefixOf(loadMirror(copied), current) {
 		return nil
 	}
-	copied.Entries = slices.Concat(copied.Entries, slices.DeleteFunc(current.Entries, func(entry control.Entry) bool { return isCopied(entry.Key) }))
+	copied.Entries = slices.Concat(copied.Entries, slices.DeleteFunc(current.Entries, func(entry control.Entry) bool { return restore.IsCopied(entry.Key) }))
 	s.aheadRevision.Store(int64(copied.Revision))
 	s.mirror.Replace(copied)
 	return errAheadOfEtcd
@@ -96,7 +96,7 @@ func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (me
 func (s *store) checkDivergencePeriodically(ctx context.Context) {
 	for wait.Sleep(ctx, divergenceCheckInterval) == nil {
 		if s.endpoints.hasQuorum() && s.Sync(ctx) != nil && s.isAheadOfEtcd() {
-			_, _ = s.endpoints.callAny(ctx, 1, s.newExecuteCall([]control.Op{newPauseOp()}, false)) // The next check repeats it.
+			_, _ = s.endpoints.callAny(ctx, 1, s.newExecuteCall([]control.Op{restore.NewPauseOp()}, false)) // The next check repeats it.
 		}
 	}
 }

@@ -8,9 +8,9 @@
 //	catch_up.go, divergence.go whether that copy can be trusted
 //	probes.go, supervisor.go   the once-a-second exchange of statuses, and what follows from it
 //	local_member.go, leader.go this node's etcd member, and the tasks of the leader
-//	found.go, restore.go       a new cluster, and one from a backup
+//	bootstrapper.go            a new cluster
+//	restore.go, quarantine.go  a cluster from a backup, and its promotion; package restore carries the state
 //	join.go, admission.go      the two sides of a join
-//	copies.go, merge.go        the copies in the data directories, and their merge after a restore
 //	events.go                  audit events of the commands that bypass the API
 //
 // Each periodic task has one goroutine, which Close stops and waits for. Video does not pass

@@ -19,6 +19,7 @@ const eventPollInterval = 100 * time.Millisecond
 const (
 	ActionBackup      = "cluster.backup"
 	ActionRestore     = "cluster.restore"
+	ActionPromote     = "cluster.promote"
 	ActionShowToken   = "cluster.token"
 	ActionRotateToken = "cluster.rotate"
 	ActionJoin        = "node.join"

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -184,12 +183,8 @@ func (c *Cluster) copyFrom(ctx context.Context, address string) error {
 		}
 	}
 	// A running node would otherwise delete under the restored state before it has merged its data directories.
-	if member.GetLineage(snapshot.Revision) != s.getLineage() {
-		restored := loadMirror(snapshot)
-		isShortened := func(entry control.Entry) bool { return c.config.ShortensRetention(entry, restored.Lookup(entry.Key)) }
-		if slices.ContainsFunc(s.mirror.Collect("").Entries, isShortened) {
-			s.isPausePending.Store(true)
-		}
+	if member.GetLineage(snapshot.Revision) != s.getLineage() && c.HasCaughtUp() {
+		s.isPausePending.Store(true)
 	}
 	s.applySnapshot(snapshot)
 	return nil

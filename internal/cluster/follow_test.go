@@ -40,11 +40,11 @@ func TestCatchUpTransfersOnlyWhatTheMirrorLacks(t *testing.T) {
 		require.Equal(t, n.store.mirror.Snapshot(""), caughtUp.Snapshot(""))
 	}
 	requireCatchUp()
-	require.Equal(t, []int{1}, entryCounts)
+	require.Equal(t, []int{2}, entryCounts, "the changed key and the marker of the deleted one")
 
 	diverged := behind.mirror.Lookup("key3")
 	diverged.Value = []byte("of another history")
 	behind.mirror.Apply(control.Update{Revision: behind.mirror.Revision(), Entries: []control.Entry{diverged}})
 	requireCatchUp()
-	require.Equal(t, []int{1, 1, len(n.store.mirror.Collect("").Entries)}, entryCounts)
+	require.Equal(t, []int{2, 2, len(n.store.mirror.Collect("").Entries)}, entryCounts)
 }

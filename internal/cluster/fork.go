@@ -2,9 +2,9 @@ package cluster
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -48,7 +48,7 @@ func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters
 	if err := c.saveState(); err != nil {
 		return err
 	}
-	c.copies.removeForked()
+	c.removeForkedCopies()
 	return local.discardMember(voters.LogPosition{})
 }
 
@@ -62,8 +62,15 @@ func (c *Cluster) replaceForkedState(snapshot control.Update) error {
 	if c.store.listsSeveralVoters() {
 		return nil
 	}
-	if fork := c.findFork(loadMirror(snapshot)); fork.Snapshot.Revision > fork.Base {
-		if err := c.directory.WriteFork(fork); err != nil {
+	fork, intact := c.store.mirror.Snapshot(""), loadMirror(snapshot)
+	if copied := c.copies.ReadNewest(); copied.Revision > fork.Revision && c.isForked(copied) { // A crash leaves the copy newer.
+		fork = copied
+	}
+	// A resume marker precedes the first change of a fork.
+	if slices.ContainsFunc(fork.Entries, func(entry control.Entry) bool {
+		return strings.HasPrefix(entry.Key, control.ResumeMarkerPrefix) && !intact.Lookup(entry.Key).Exists()
+	}) {
+		if err := c.directory.WriteFork(statedir.Fork{Snapshot: fork}); err != nil {
 			return err
 		}
 	}
@@ -72,59 +79,32 @@ func (c *Cluster) replaceForkedState(snapshot control.Update) error {
 	c.saveMutex.Lock()
 	c.savedRevision = 0 // Both states may have one revision.
 	c.saveMutex.Unlock()
-	if c.copies.isStarted.Load() && !isClosed(c.rolledBack) {
+	if c.hasStartedCopies.Load() && !isClosed(c.rolledBack) {
 		close(c.rolledBack)
 	}
 	return nil
 }
 
-// findFork returns the newest forked state on this node. It began with the first resume marker that intact lacks, which may
-// date from an earlier process.
-func (c *Cluster) findFork(intact *control.Mirror) statedir.Fork {
-	fork := statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: c.store.mirror.Snapshot("")}
-	for _, state := range []control.Update{fork.Snapshot, c.copies.readNewestCopy()} { // A crash leaves the copy newer.
-		if member.GetLineage(state.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(state)) {
-			continue
-		}
-		for _, entry := range state.Entries {
-			if strings.HasPrefix(entry.Key, control.ResumeMarkerPrefix) && !intact.Lookup(entry.Key).Exists() {
-				if fork.Base = min(fork.Base, entry.Revision-1); state.Revision > fork.Snapshot.Revision {
-					fork.Snapshot = state
-				}
-			}
-		}
-	}
-	return fork
+func (c *Cluster) isForked(snapshot control.Update) bool {
+	return member.GetLineage(snapshot.Revision) == c.store.getLineage() && !hasSeveralVoters(listNodes(snapshot))
 }
 
-// removeForked deletes the copies of this lineage that list one voter. Their revisions may be above the cluster's.
-func (c *stateCopies) removeForked() {
-	for _, directory := range c.directories {
-		snapshot, err := c.readCopy(directory)
-		if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(snapshot.Update)) {
-			continue
-		}
-		if err := c.modifyCopy(directory, func() error { return c.codec.Remove(directory.path) }); err != nil {
-			c.config.Logger.Error("cannot delete an outdated copy of the control state", "data_directory", directory.path, "error", err)
-		}
+// removeForkedCopies deletes the copies of the fork. Their revisions may be above the cluster's.
+func (c *Cluster) removeForkedCopies() {
+	if err := c.copies.RemoveIf(c.isForked); err != nil {
+		c.config.Logger.Error("cannot delete an outdated copy of the control state", "error", err)
 	}
 }
 
-// mergeFork merges the changes that leaveFork has saved, as those of an abandoned restore.
+// mergeFork merges the state that leaveFork has saved.
 func (c *Cluster) mergeFork(ctx context.Context) error {
 	fork, err := c.directory.ReadFork()
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged) {
 		return nil
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		err = c.config.RestoreRules.MergeState(ctx, c.store, fork.Snapshot)
 	}
-	history, err := readHistory(fork.Snapshot)
 	if err != nil {
-		return err
-	}
-	history.moveToOwnLineage(fork.Base, fork.ID)
-	history.included.add(fork.Base)
-	if err := mergeSurvivingState(ctx, c.store, history, c.config); err != nil {
 		return err
 	}
 	return c.directory.RemoveFork()

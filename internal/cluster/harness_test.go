@@ -70,6 +70,8 @@ type testNode struct {
 	config     config.Node
 	logger     *slog.Logger
 	checkMount func(dataDirectory string) error
+	// mergeMutex delays the node's merges while a test holds it.
+	mergeMutex sync.Mutex
 }
 
 // allocateAddress returns a free port on a new host.
@@ -180,9 +182,7 @@ func (n *testNode) open() (err error) {
 	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
 	defer cancel()
 	n.Cluster, err = Open(ctx, Config{
-		Node: n.config, MergeEntry: preferLaterChange, ShortensRetention: releasesTestHold, ListRequiredKeys: listKeysOfTestHold, Logger: n.logger,
-		MergeAbandonedEntry: control.KeepLaterChange, CheckMount: n.checkMount,
-		MergeLostEntry: func(later, _ control.Entry, _ control.Revision) ([]byte, error) { return later.Value, nil },
+		Node: n.config, RestoreRules: n.newRestoreRules(), Logger: n.logger, CheckMount: n.checkMount,
 	})
 	return err
 }

@@ -41,38 +41,6 @@ func TestKnownIssueVoterThatRestartsJustAfterAnotherHasStoppedServesNothing(t *t
 	assert.Eventually(t, c.nodes[1].HasCaughtUp, knownIssueTimeout, testPollInterval)
 }
 
-func TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 2)
-	drill, follower := c.nodes[0], c.nodes[1]
-	drill.putValue(testHoldKey, "live")
-	require.NoError(t, follower.WaitUntilCopied(t.Context()))
-	crashTogether(c.nodes...)
-	drill.restoreAndStart("")
-	drill.deleteKey(testHoldKey)
-	follower.start()
-	require.Eventually(t, follower.HasCaughtUp, testTimeout, testPollInterval)
-	assert.NotEmpty(t, follower.getValue(testHoldKey))
-}
-
-func TestKnownIssueUndeclaredDrillThatJoinsBeforeAnyRealDiskIsMergedAsARealRestore(t *testing.T) {
-	t.Parallel()
-	assert.NotEmpty(t, joinDrillToRestoreOfItsBackup(t, false, false).getValue(testTokenKey))
-}
-
-func TestKnownIssueHoldReleasedAfterARestoreStaysReleasedInARestoreOfAnOlderBackup(t *testing.T) {
-	t.Parallel()
-	n := startTestCluster(t, 1).nodes[0]
-	n.putValue(testHoldKey, "saved")
-	backupFile := n.writeBackup()
-	n.stop()
-	n.restoreAndStart("")
-	n.deleteKey(testHoldKey)
-	n.keepOnlyDataDirectory()
-	n.restoreAndStart(backupFile)
-	assert.Empty(t, n.getValue(testHoldKey))
-}
-
 // A read of a mapped page beyond the end of its file raises SIGBUS, as a bad sector does.
 func TestKnownIssueFailedReadOfTheDatabaseOfARunningMemberEndsTheProcess(t *testing.T) {
 	t.Parallel()

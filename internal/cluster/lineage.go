@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 
@@ -17,7 +18,6 @@ type lineageState struct {
 	// RestoreID is random, and tells apart restores that chose one Number. It is empty before the first restore.
 	RestoreID          string `json:"restore_id,omitempty"`
 	ListsSeveralVoters bool   `json:"lists_several_voters,omitempty"`
-	IsDrill            bool   `json:"drill,omitempty"`
 }
 
 // collidesWith reports whether two different restores have the same Number, so that their revisions are not comparable.
@@ -25,21 +25,21 @@ func (l lineageState) collidesWith(other lineageState) bool {
 	return l.Number == other.Number && l.RestoreID != other.RestoreID
 }
 
-// trackRestoreID runs as a watcher of sourceSchema.
-func (s *store) trackRestoreID(update control.Update) {
-	for _, entry := range update.Entries {
-		if row, _ := sourceSchema.DecodeEntry(entry); row.Value.IsSeed { // A merge reports a row that cannot be decoded.
-			s.restoreID.Store(row.Name)
-			s.isDrill.Store(row.Value.Restore.IsDrill)
-		}
+// trackSeed runs as a watcher of control.SeedSchema.
+func (s *store) trackSeed(update control.Update) {
+	if seed := control.FindSeed(update.Entries); seed.Exists() {
+		s.seed.Store(&seed)
 	}
+}
+
+func (s *store) getSeed() control.Row[control.Seed] {
+	return *cmp.Or(s.seed.Load(), &control.Row[control.Seed]{})
 }
 
 // getLineageState returns fields that belong to one lineage, even while the node follows a restore.
 func (s *store) getLineageState() lineageState {
 	for {
-		state := lineageState{Number: s.getLineage(), IsDrill: s.isDrill.Load()}
-		state.RestoreID, _ = s.restoreID.Load().(string)
+		state := lineageState{Number: s.getLineage(), RestoreID: s.getSeed().Name}
 		if state.ListsSeveralVoters = s.listsSeveralVoters(); state.Number == s.getLineage() {
 			return state
 		}

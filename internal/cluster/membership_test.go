@@ -138,10 +138,8 @@ func TestImageOfTheOnlyVoterThatHasAcceptedChangesRejoinsItsCluster(t *testing.T
 		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		require.NoError(t, n.WaitUntilCopied(ctx))
 		cancel()
-		saved, err := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
-		require.NoError(t, err)
 		for key, expected := range map[string]string{"key": "acknowledged", testTokenKey: "", testHoldKey: "forked"} {
-			assert.Equal(t, expected, string(loadMirror(saved.Update).Lookup(key).Value), key)
+			assert.Equal(t, expected, string(loadMirror(n.readCopy()).Lookup(key).Value), key)
 		}
 	}
 }

@@ -19,18 +19,6 @@ const (
 
 var pauseKey = control.RestoreSchema.Key("")
 
-func releasesTestHold(before, after control.Entry) bool {
-	return before.Key == testHoldKey && !after.Exists()
-}
-
-// listKeysOfTestHold takes the hold's value for the key of its camera.
-func listKeysOfTestHold(entry control.Entry) []string {
-	if entry.Key != testHoldKey {
-		return nil
-	}
-	return []string{string(entry.Value)}
-}
-
 func (n *testNode) writeBackup() string {
 	backupFile := filepath.Join(n.t.TempDir(), "backup")
 	require.NoError(n.t, Backup(n.t.Context(), n.config, backupFile))
@@ -56,53 +44,6 @@ func (n *testNode) joinAndStart(other *testNode) {
 	require.Eventually(n.t, n.HasCaughtUp, testTimeout, testPollInterval)
 }
 
-func TestDrillRemovesNothingFromAClusterThatIsRestoredLater(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 1)
-	live, drill := c.nodes[0], c.configureNode("")
-	live.putValue(testHoldKey, "live")
-	live.putValue(testTokenKey, "live")
-	backupFile := live.writeBackup()
-	live.stop()
-	drill.restoreAndStart(backupFile)
-	drill.deleteKey(testHoldKey)
-	drill.deleteKey(testTokenKey)
-	drill.keepOnlyDataDirectory()
-
-	live.start()
-	live.putValue("key", "after the drill")
-	for range 2 { // The second restore has a lineage above the drill's even in the same minute.
-		live.stop()
-		live.restoreAndStart("")
-	}
-	live.deleteKey(pauseKey)
-	drill.joinAndStart(live)
-	for _, key := range []string{testHoldKey, testTokenKey, pauseKey} {
-		assert.NotEmpty(t, live.getValue(key), key)
-	}
-}
-
-func TestEarlierRestoreOfTheSameBackupRevokesTokensAndReleasesNoHold(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 1)
-	first, second := c.nodes[0], c.configureNode("")
-	first.putValue(testHoldKey, "saved")
-	first.putValue(testTokenKey, "saved")
-	backupFile := first.writeBackup()
-	first.keepOnlyDataDirectory()
-	first.restoreAndStart(backupFile)
-	first.deleteKey(testHoldKey)
-	first.deleteKey(testTokenKey)
-	first.putValue("added", "first")
-	first.keepOnlyDataDirectory()
-
-	second.restoreAndStart(backupFile) // Both restores have one lineage number.
-	first.joinAndStart(second)
-	assert.NotEmpty(t, second.getValue(testHoldKey))
-	assert.Empty(t, second.getValue(testTokenKey))
-	assert.Equal(t, "first", second.getValue("added"))
-}
-
 func TestReturningDiskDoesNotReviveAKeyThatWasCreatedAndDeletedAfterTheRestore(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
@@ -115,58 +56,6 @@ func TestReturningDiskDoesNotReviveAKeyThatWasCreatedAndDeletedAfterTheRestore(t
 	restored.deleteKey(testTokenKey)
 	returning.joinAndStart(restored)
 	assert.Empty(t, restored.getValue(testTokenKey))
-}
-
-func TestKeyThatWasCreatedAgainAfterTheBackupSurvivesASecondRestore(t *testing.T) {
-	t.Parallel()
-	n := startTestCluster(t, 1).nodes[0]
-	keys := []string{testTokenKey, "key without a tombstone"}
-	for _, key := range keys {
-		n.putValue(key, "first")
-	}
-	n.stop()
-	n.restoreAndStart("")
-	for _, key := range keys {
-		n.deleteKey(key)
-	}
-	backupFile := n.writeBackup()
-	for _, key := range keys {
-		n.putValue(key, "second")
-	}
-	n.keepOnlyDataDirectory()
-	n.restoreAndStart(backupFile)
-	for _, key := range keys {
-		assert.Equal(t, "second", n.getValue(key), key)
-	}
-}
-
-func TestMergedHoldBringsBackItsDeletedCamera(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 1)
-	returning, restored := c.nodes[0], c.configureNode("")
-	returning.putValue(testCameraKey, "saved")
-	backupFile := returning.writeBackup()
-	returning.putValue(testHoldKey, testCameraKey)
-	returning.keepOnlyDataDirectory()
-	restored.restoreAndStart(backupFile)
-	restored.deleteKey(testCameraKey)
-	returning.joinAndStart(restored)
-	assert.Equal(t, "saved", restored.getValue(testCameraKey))
-}
-
-func TestNodeThatFollowsARestoreWithoutOneOfItsHoldsPausesDeletion(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 2)
-	drill, follower := c.nodes[0], c.nodes[1]
-	drill.putValue(testHoldKey, "live")
-	require.NoError(t, follower.WaitUntilCopied(t.Context()))
-	crashTogether(c.nodes...)
-	drill.restoreAndStart("")
-	drill.deleteKey(testHoldKey)
-	drill.deleteKey(pauseKey)
-	follower.start()
-	require.Eventually(t, follower.HasCaughtUp, testTimeout, testPollInterval)
-	assert.NotEmpty(t, follower.getCachedValue(pauseKey))
 }
 
 func TestNodeThatJoinedAfterOneRestoreReturnsAfterARestoreOfAnEarlierBackup(t *testing.T) {
@@ -232,8 +121,8 @@ func TestRunningNodePausesDeletionBeforeItUsesARestoreWithoutOneOfItsHolds(t *te
 	drill, follower := c.nodes[0], c.nodes[1]
 	drill.putValue(testHoldKey, "live")
 	require.NoError(t, follower.WaitUntilCopied(t.Context()))
-	follower.copies.mutex.Lock() // This delays the merge.
-	defer follower.copies.mutex.Unlock()
+	follower.mergeMutex.Lock() // This delays the merge.
+	defer follower.mergeMutex.Unlock()
 	drill.crash()
 	require.Eventually(t, func() bool { return !follower.getStatus().View.HasLeader }, testTimeout, testPollInterval)
 
@@ -264,24 +153,4 @@ func TestBothClustersPauseDeletionWhileAQuorumRunsBesideARestoredNode(t *testing
 	for _, n := range c.nodes {
 		require.Eventually(t, func() bool { return n.getCachedValue(pauseKey) != "" }, testTimeout, testPollInterval)
 	}
-}
-
-func TestRestoreDuringAnOutageIsNoDrillForAStateThatWasCopiedLater(t *testing.T) {
-	t.Parallel()
-	c := startTestCluster(t, 3)
-	first, second, newer := c.nodes[0], c.nodes[1], c.nodes[2]
-	first.putValue(testTokenKey, "valid")
-	second.crash()
-	newer.putValue("key", "the second node lacks this")
-	crashTogether(first, newer)
-	first.restoreAndStart("")
-	first.deleteKey(testTokenKey)
-	first.keepOnlyDataDirectory()
-
-	startTogether(second, newer) // They wait for the first node, and the second copies the newer state.
-	require.Eventually(t, func() bool { return second.getCachedValue("key") != "" }, testTimeout, testPollInterval)
-	crashTogether(second, newer)
-	second.restoreAndStart("")
-	first.joinAndStart(second)
-	assert.Empty(t, second.getValue(testTokenKey))
 }

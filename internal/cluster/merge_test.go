@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,14 +15,41 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/restore"
 )
 
-// preferLaterChange marks the value of a key that was deleted before a restore and changed after it.
-func preferLaterChange(current, surviving control.Entry, isConflict bool) ([]byte, error) {
-	if !surviving.Exists() {
-		return []byte("deletion reported"), nil
+// newRestoreRules marks each restored value. A merge adds the missing keys, and applies tracked deletions as those of holds.
+func (n *testNode) newRestoreRules() restore.Rules {
+	isTestKey := func(key string) bool {
+		return !strings.HasPrefix(key, "restore/") && !strings.HasPrefix(key, "cluster/")
 	}
-	return control.KeepLaterChange(current, surviving, isConflict)
+	return restore.Rules{ByPrefix: map[string]restore.Rule{"": {
+		Advance: func(entry control.Entry, _ time.Duration) (control.Entry, error) {
+			if isTestKey(entry.Key) {
+				entry.Value = []byte(string(entry.Value) + ", advanced")
+			}
+			return entry, nil
+		},
+		Merge: func(current, other control.Entry, context control.MergeContext) ([]byte, []string, error) {
+			n.mergeMutex.Lock()
+			defer n.mergeMutex.Unlock()
+			switch {
+			case !isTestKey(current.Key) || context.WasDeleted || context.IsQuarantined && current.Key != testHoldKey:
+				return current.Value, nil, nil
+			case !other.Exists() && context.IsChanged && context.IsEarlier && !context.IsQuarantined:
+				return nil, nil, nil
+			}
+			return control.MergeUnion(current, other, context)
+		},
+		MergesQuarantined: true,
+	}}}
+}
+
+func (n *testNode) readCopy() control.Update {
+	codec, err := statedir.NewCopyCodec(n.Secrets().SignInKey)
+	require.NoError(n.t, err)
+	saved, _ := codec.Read(n.config.Storage.DataDirectories[0])
+	return saved
 }
 
 func (n *testNode) getJoinToken() string {
@@ -31,7 +59,7 @@ func (n *testNode) getJoinToken() string {
 }
 
 func (n *testNode) deleteKey(key string) {
-	_, err := n.Store().Commit(n.t.Context(), control.Delete(key))
+	_, err := n.Store().Commit(n.t.Context(), control.Op{Action: control.ActionDelete, Key: key, IsTracked: true})
 	require.NoError(n.t, err)
 }
 
@@ -45,8 +73,7 @@ func TestCommitIsCopiedOnTheWaitingNodeAndThenOnEveryOther(t *testing.T) {
 	c := startTestCluster(t, 3)
 	for index, key := range []string{"a", "b", "c", "d", "e", "f"} {
 		lacksKey := func(n *testNode) bool {
-			saved, _ := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
-			return !slices.ContainsFunc(saved.Entries, func(entry control.Entry) bool { return entry.Key == key })
+			return !slices.ContainsFunc(n.readCopy().Entries, func(entry control.Entry) bool { return entry.Key == key })
 		}
 		waiting := c.nodes[index%len(c.nodes)]
 		c.nodes[0].putValue(key, "confirmed")
@@ -56,51 +83,37 @@ func TestCommitIsCopiedOnTheWaitingNodeAndThenOnEveryOther(t *testing.T) {
 	}
 }
 
-func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
+func TestDataDirectoriesThatReturnAfterARestoreBringTheirFacts(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	restoring, older, newer := c.nodes[0], c.nodes[1], c.nodes[2]
-	backupFile := filepath.Join(t.TempDir(), "backup")
-	for _, key := range []string{"unchanged", "changed twice", "deleted before", "deleted after", "conflict", "deleted and changed"} {
+	for _, key := range []string{"unchanged", "deleted before", "deleted after"} {
 		restoring.putValue(key, "saved")
 	}
-	require.NoError(t, Backup(t.Context(), restoring.config, backupFile))
-	for _, key := range []string{"changed twice", "deleted after", "conflict", "added", "added and deleted"} {
-		restoring.putValue(key, "older")
-	}
-	require.NoError(t, older.WaitUntilCopied(t.Context()))
-	older.loseStateDirectory()
-	restoring.putValue("changed twice", "newer")
+	backupFile := restoring.writeBackup()
+	restoring.putValue("added", "older")
+	restoring.putValue("added and deleted", "older")
+	older.keepOnlyDataDirectory()
 	restoring.deleteKey("deleted before")
 	restoring.deleteKey("added and deleted")
-	restoring.deleteKey("deleted and changed")
-	require.NoError(t, newer.WaitUntilCopied(t.Context()))
-	newer.loseStateDirectory()
+	newer.keepOnlyDataDirectory()
 
 	restoring.loseStateDirectory()
 	require.NoError(t, os.RemoveAll(restoring.config.Storage.DataDirectories[0]))
-	require.NoError(t, restoring.restoreState(backupFile, false))
-	restoring.start()
-	restoring.putValue("conflict", "after")
+	restoring.restoreAndStart(backupFile)
 	restoring.putValue("added after", "after")
 	restoring.deleteKey("deleted after")
-	restoring.putValue("deleted and changed", "after")
 	restoring.stop()
-	require.NoError(t, restoring.restoreState("", false)) // The disks return only after a second restore.
-	restoring.start()
-	for _, n := range []*testNode{older, newer} {
-		require.NoError(t, n.join(restoring.getJoinToken()))
-		n.start()
-	}
+	restoring.restoreAndStart("") // The disks return only after a second restore.
+	newer.joinAndStart(restoring)
+	older.joinAndStart(restoring)
 	checkValues := func(unchangedValue string) {
 		for key, expected := range map[string]string{
-			"unchanged": unchangedValue, "changed twice": "newer", "added": "older",
-			"conflict": "after, advanced", "added after": "after, advanced",
-			"deleted before": "", "deleted after": "", "added and deleted": "", "deleted and changed": "deletion reported",
+			"unchanged": unchangedValue, "added": "older", "added after": "after, advanced", "deleted before": "", "deleted after": "", "added and deleted": "",
 		} {
 			assert.Equal(t, expected, restoring.getValue(key), key)
 		}
-		assert.NotEmpty(t, restoring.getValue(control.RestoreSchema.Key("")))
+		assert.NotEmpty(t, restoring.getValue(pauseKey))
 	}
 	checkValues("saved, advanced, advanced")
 
@@ -108,8 +121,7 @@ func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
 	for _, n := range c.nodes {
 		n.loseStateDirectory()
 	}
-	require.NoError(t, restoring.restoreState(backupFile, false))
-	restoring.start()
+	restoring.restoreAndStart(backupFile)
 	checkValues("saved, advanced")
 }
 
@@ -149,16 +161,18 @@ func TestStartWaitsForAQuorumToMergeACopyFromBeforeARestore(t *testing.T) {
 	n := newTestCluster(t, "").nodes[0]
 	isolated, err := loadStore(n.config)
 	require.NoError(t, err)
-	copies, err := newStateCopies(Config{Node: n.config, Logger: n.logger}, isolated)
+	copies, err := newCopies(Config{Node: n.config, Logger: n.logger}, isolated)
 	require.NoError(t, err)
-	require.NoError(t, copies.codec.NewWriter(n.config.Storage.DataDirectories[0]).Save(func(bool) (statedir.Copy, bool, error) {
-		return statedir.Copy{Update: control.Update{Revision: 1}}, true, nil
+	codec, err := statedir.NewCopyCodec(isolated.secrets.SignInKey)
+	require.NoError(t, err)
+	require.NoError(t, codec.NewWriter(n.config.Storage.DataDirectories[0]).Save(func(bool) (control.Update, bool, error) {
+		return control.Update{Revision: 1}, true, nil
 	}))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	var tasks sync.WaitGroup
-	copies.start(ctx, &tasks)
+	copies.Start(ctx, &tasks, func() bool { return false })
 	assert.Error(t, ctx.Err(), "start returned without the merge")
 	tasks.Wait()
 }
@@ -185,7 +199,7 @@ func TestNodeThatJoinedAfterTheBackupKeepsItsStateUntilAMergeListsIt(t *testing.
 	assert.False(t, added.isRemoved())
 }
 
-func TestCopyFromAnAbandonedRestoreRemovesNothingAndPausesDeletion(t *testing.T) {
+func TestCopyFromAnAbandonedRestoreRemovesNothing(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	live, restored, absent := c.nodes[0], c.joinNode(""), c.joinNode("voter_only: true")
@@ -210,6 +224,5 @@ func TestCopyFromAnAbandonedRestoreRemovesNothingAndPausesDeletion(t *testing.T)
 	assert.Equal(t, "abandoned", live.getValue("added"))
 	assert.Equal(t, "live", live.getValue("deleted"))
 	assert.Equal(t, "live", live.getValue("changed"))
-	assert.NotEmpty(t, live.getValue(control.RestoreSchema.Key("")))
 	assert.Len(t, live.Nodes().List(), 3)
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -75,7 +76,7 @@ func (c *Cluster) adoptJoinRevision(revision control.Revision) {
 	c.savedRevision = 0
 }
 
-// describeState dates the state at the last sign of a quorum. A later date would make a restore during the outage look like a drill.
+// describeState dates the state at the last sign of a quorum. A restore skips counters by the time since.
 func (s *store) describeState() statedir.State {
 	return statedir.State{Node: s.endpoints.self, SavedAt: cmp.Or(s.endpoints.getLeaderSeenAt(), s.loadedAt)}
 }
@@ -111,4 +112,36 @@ func (c *Cluster) eraseSecrets() error {
 		c.directory.WriteCertificates(nil, nil),
 		c.directory.RemoveFork(),
 	)
+}
+
+// newCopies returns the copies of the state of s in the data directories.
+func newCopies(config Config, s *store) (*restore.Copies, error) {
+	codec, err := statedir.NewCopyCodec(s.secrets.SignInKey)
+	return restore.NewCopies(restore.CopiesConfig{
+		Codec: codec, Directories: config.Node.Storage.DataDirectories, CheckMount: config.CheckMount, Mirror: s.mirror, Logger: config.Logger,
+		Merge: func(ctx context.Context, other control.Update) error {
+			if err := config.RestoreRules.MergeState(ctx, s, other); err != nil {
+				return err
+			}
+			// Another restore of the same backup may have issued the ID of a merged node.
+			_, err := clusterSchema.Modify(ctx, s, clusterRecordName, func(record *clusterRecord, _ bool) error {
+				for _, node := range s.nodes.List() {
+					record.LastNodeID = max(record.LastNodeID, node.ID)
+				}
+				return nil
+			})
+			return err
+		},
+	}), err
+}
+
+// WaitUntilCopied waits until a data directory of this node has every commit that preceded the call. It
+// proves nothing about the other nodes, which write their copies when they receive a commit.
+func (c *Cluster) WaitUntilCopied(ctx context.Context) error {
+	if !c.HasQuorum() {
+		return control.ErrUnavailable
+	} else if err := c.store.Sync(ctx); err != nil {
+		return err
+	}
+	return c.copies.WaitForRevision(ctx, c.store.mirror.Revision())
 }

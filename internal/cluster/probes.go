@@ -25,6 +25,8 @@ import (
 // probeTimeout includes the three round trips of a new connection, also at control.MaxSiteRoundTrip.
 const probeTimeout = 500 * time.Millisecond
 
+var errPeerQuarantined = errors.New("the node runs a restored cluster in quarantine")
+
 type stallSource struct {
 	getStallTime func() time.Duration
 	startedAt    time.Time
@@ -206,10 +208,14 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 	if err != nil {
 		p.store.endpoints.recordFailure(target.ID)
 	}
+	refusal, ok := errors.AsType[*rpc.Refusal](err)
+	if ok && refusal.StatusCode == http.StatusLocked {
+		err = errPeerQuarantined
+	}
 	p.mutex.Lock()
 	p.probeErrors[target.ID] = err
 	p.mutex.Unlock()
-	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
+	if ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
 	} else if ok && refusal.StatusCode == http.StatusConflict {
 		p.foundSecondCluster.Store(true)

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,9 +11,8 @@ import (
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 3, "number of seeds of TestRepeatedRestoresOfRandomBackupsUndoNoChange")
 
-// The data directory survives each restore, so the result must be the latest state, whichever backup is restored. The
-// exception is a backup that is restored twice: its hold returns if it was released after the first of those restores.
-// Some seeds above the default count, such as 3, show TestKnownIssueHoldReleasedAfterARestoreStaysReleasedInARestoreOfAnOlderBackup.
+// The data directory survives each restore, so the result must be the latest state, whichever backup is restored, and whatever drills
+// have run on the same host in between. As with holds, no key is used twice.
 func TestRepeatedRestoresOfRandomBackupsUndoNoChange(t *testing.T) {
 	t.Parallel()
 	for seed := range *restoreSeedCount {
@@ -27,49 +25,46 @@ func TestRepeatedRestoresOfRandomBackupsUndoNoChange(t *testing.T) {
 
 func runRandomRestores(t *testing.T, seed uint64) {
 	const restoreCount, changesPerRestore = 4, 6
-	keys := []string{testHoldKey, testTokenKey, testCameraKey, "key without a tombstone"}
 	random, n := rand.New(rand.NewPCG(seed, 0)), startTestCluster(t, 1).nodes[0]
-	// The empty name restores the node's own state directory.
-	backupFiles, expected := []string{"", n.writeBackup()}, map[string]string{}
-	// isReleasedSinceRestore has a key for each backup file that has been restored.
-	savedHolds, isReleasedSinceRestore := map[string]string{}, map[string]bool{}
-	for restore := range restoreCount {
-		for change := range changesPerRestore {
-			switch key := keys[random.IntN(len(keys))]; {
-			case random.IntN(4) == 0:
+	backupFiles, exists := []string{n.writeBackup()}, map[string]bool{}
+	var keys []string
+	makeChanges := func(isDrill bool) {
+		for range changesPerRestore {
+			switch index := random.IntN(2*len(keys) + 1); {
+			case random.IntN(4) == 0 && !isDrill:
 				t.Logf("write backup %d", len(backupFiles))
-				backupFile := n.writeBackup()
-				backupFiles, savedHolds[backupFile] = append(backupFiles, backupFile), expected[testHoldKey]
-			case expected[key] != "" && random.IntN(2) == 0:
-				t.Logf("delete %q", key)
-				n.deleteKey(key)
-				delete(expected, key)
-				for backupFile, isReleased := range isReleasedSinceRestore {
-					isReleasedSinceRestore[backupFile] = isReleased || key == testHoldKey
-				}
+				backupFiles = append(backupFiles, n.writeBackup())
+			case index < len(keys):
+				t.Logf("delete %q", keys[index])
+				n.deleteKey(keys[index])
+				exists[keys[index]] = exists[keys[index]] && isDrill
 			default:
-				expected[key] = fmt.Sprintf("value %d.%d", restore, change)
-				t.Logf("set %q to %q", key, expected[key])
-				n.putValue(key, expected[key])
+				key := fmt.Sprint("key ", len(keys))
+				t.Logf("add %q", key)
+				n.putValue(key, "value")
+				keys, exists[key] = append(keys, key), !isDrill
 			}
 		}
-		index := random.IntN(len(backupFiles))
-		t.Logf("restore backup %d", index)
-		if index == 0 {
+	}
+	for range restoreCount {
+		makeChanges(false)
+		backupFile := "" // The node's own state.
+		if random.IntN(4) == 0 {
 			n.stop()
 		} else {
 			n.keepOnlyDataDirectory()
+			for ; random.IntN(3) == 0; n.keepOnlyDataDirectory() {
+				t.Log("run a drill")
+				n.startDrill(backupFiles[random.IntN(len(backupFiles))])
+				makeChanges(true)
+			}
+			backupFile = backupFiles[random.IntN(len(backupFiles))]
 		}
-		backupFile := backupFiles[index]
-		n.restoreAndStart(backupFile)
-		if isReleased, isRestored := isReleasedSinceRestore[backupFile]; !isRestored {
-			isReleasedSinceRestore[backupFile] = false
-		} else if isReleased && expected[testHoldKey] == "" {
-			expected[testHoldKey] = savedHolds[backupFile]
-		}
+		t.Logf("restore %q", backupFile)
+		n.startDrill(backupFile)
+		require.NoError(t, n.Promote(t.Context()))
 		for _, key := range keys {
-			actual := strings.ReplaceAll(n.getValue(key), ", advanced", "")
-			require.Equal(t, expected[key], actual, key)
+			require.Equal(t, exists[key], n.getValue(key) != "", key)
 		}
 		require.NotEmpty(t, n.getValue(pauseKey))
 		n.deleteKey(pauseKey)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -21,7 +20,11 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/restore"
 )
+
+// restoringNodeID is never issued, so running nodes answer it. They may have removed the ID of the restored state.
+const restoringNodeID = math.MaxUint16
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -31,17 +34,16 @@ type RestoreOptions struct {
 	Identities []age.Identity
 	// Overwrite allows the restore to replace a state that is newer, or of another cluster.
 	Overwrite bool
-	// IsDrill starts a cluster that no real node follows, and whose copies are merged as those of an abandoned restore.
+	// IsDrill refuses to replace a state that is not quarantined.
 	IsDrill bool
-	// Advance moves each entry's counters past all that the cluster can have issued in the time
-	// since the state was saved.
-	Advance func(entry control.Entry, elapsed time.Duration) (control.Entry, error)
-	Logger  *slog.Logger
+	Rules   restore.Rules
+	// Ops are added to the restored state.
+	Ops    []control.Op
+	Logger *slog.Logger
 }
 
-// Restore makes the stopped node the only voter of a cluster that has lost its quorum for good.
-// The other nodes follow it as supervisor.followRestore describes, and each node merges the later changes that its data
-// directories hold. All join tokens become invalid. Restore returns the time of the restored state.
+// Restore makes the stopped node the only voter of a cluster in quarantine. After Promote, the other nodes follow it as
+// supervisor.followRestore describes. All join tokens become invalid. Restore returns the time of the restored state.
 func Restore(ctx context.Context, node config.Node, options RestoreOptions) (savedAt time.Time, err error) {
 	directory, err := statedir.Open(node.ControlDirectory())
 	if err != nil {
@@ -52,78 +54,44 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
-	state.Node = math.MaxUint16 // Running nodes answer an ID that is not yet issued. They may have removed that of the state.
+	state.Node = restoringNodeID
 	restored, err := newStore(state, node, options.Logger)
 	if err != nil {
 		return time.Time{}, err
 	}
-	local, _ := statedir.ReadState(directory.Path())                                // A missing or damaged state has revision 0.
+	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
+	if options.IsDrill && local.Snapshot.Revision != 0 && !control.FindSeed(local.Snapshot.Entries).Value.Restore.IsQuarantined {
+		return time.Time{}, errors.New("--drill needs a state_directory that no real node has used; run it on a spare host")
+	}
 	client := rpc.NewClient(restored.credentials.NewClientTLS(), getSourceIP(node)) // Nodes of any lineage answer it.
 	defer client.CloseIdleConnections()
 	newest, err := findNewestRevision(ctx, client, state.Snapshot, local.Snapshot, options)
 	if err != nil {
 		return time.Time{}, err
 	}
-	copies, err := newStateCopies(Config{Node: node}, restored)
+	copies, err := newCopies(Config{Node: node}, restored)
 	if err != nil {
-		return time.Time{}, err
-	}
-	copied := copies.readNewestCopy()
-	if err := checkDrill(node, options, state.Snapshot, local.Snapshot, copied); err != nil {
 		return time.Time{}, err
 	}
 	b := bootstrapper{
 		directory: directory, node: node, logger: options.Logger,
-		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copied.Revision)).Next(time.Now()),
+		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.ReadNewest().Revision)).Next(time.Now()),
 	}
 	ops, err := b.adoptNodes(restored)
 	if err != nil {
 		return time.Time{}, err
 	}
-	seed, err := buildSeed(state, b.lineage, options)
+	seed, err := options.Rules.BuildSeed(state.Snapshot, state.SavedAt, control.Revision(b.lineage.FirstIndex()))
 	if err != nil {
 		return time.Time{}, err
 	}
-	detail := cmp.Or(options.BackupFile, "the node's own state") + ", saved at " + state.SavedAt.UTC().Format(time.RFC3339)
-	ops = append(ops, newCommandEventOp(node, ActionRestore, detail))
-	_, err = b.bootstrapEtcd(ctx, append(ops, seed...))
-	return state.SavedAt, err
-}
-
-// buildSeed returns the writes that carry state into lineage.
-func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOptions) (ops []control.Op, err error) {
-	history, err := readHistory(state.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	elapsed := max(0, time.Since(state.SavedAt))
-	restore := control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt, IsDrill: options.IsDrill}
-	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true, Restore: restore}
-	history.addMissingTombstones()
-	unlisted := maps.Clone(history.firstOrigins)
-	for key, entry := range history.entries {
-		advanced, err := options.Advance(entry, elapsed)
-		if err != nil {
-			return nil, fmt.Errorf("restore key %q: %w", key, err)
-		}
-		ops = append(ops, control.Put(key, advanced.Value))
-		hash, origin := hashKey(key), history.findOrigin(entry)
-		if source.addKey(hash, origin); unlisted[hash] == origin {
-			delete(unlisted, hash)
-		}
-	}
-	for key, entry := range history.nodes {
-		source.addKey(hashKey(key), entry.Revision)
-	}
-	// A disk from before an earlier restore may still return.
-	for hash, origin := range unlisted {
-		source.addKey(hash, origin)
-	}
-	if options.BackupFile != "" && !history.entries[control.BackupSchema.Key("")].Exists() {
+	if options.BackupFile != "" && !restored.mirror.Lookup(control.BackupSchema.Prefix).Exists() {
 		ops = append(ops, control.BackupSchema.PutOp("", control.Backup{SavedAt: state.SavedAt}))
 	}
-	pending := control.RestoreSchema.PutOp("", restore)
-	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source.newPutOp()}), nil
+	detail := cmp.Or(options.BackupFile, "the node's own state") + ", saved at " + state.SavedAt.UTC().Format(time.RFC3339)
+	ops = append(ops, newCommandEventOp(node, ActionRestore, detail))
+	_, err = b.bootstrapEtcd(ctx, slices.Concat(ops, seed, options.Ops))
+	return state.SavedAt, err
 }
 
 func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) (statedir.State, error) {
@@ -165,10 +133,9 @@ func findNewestRevision(ctx context.Context, client *http.Client, restored, loca
 		} else if err != nil {
 			continue
 		}
-		if status.View.HasLeader && options.IsDrill {
-			return 0, fmt.Errorf("node %q still has a quorum; run a drill on a host that does not reach the cluster's nodes", node.Name)
-		} else if status.View.HasLeader {
-			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
+		if status.View.HasLeader {
+			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first; "+
+				"a drill needs a host that does not reach them", node.Name)
 		}
 		if status.Revision > newest {
 			newest, newestNode = status.Revision, node.Name

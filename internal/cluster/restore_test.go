@@ -9,23 +9,48 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
-func (n *testNode) restoreState(backupFile string, overwrite bool) error {
+func (n *testNode) restoreInQuarantine(backupFile string, overwrite bool) error {
 	_, err := Restore(n.t.Context(), n.config, RestoreOptions{
-		BackupFile: backupFile, Overwrite: overwrite, Logger: n.logger,
-		Advance: func(entry control.Entry, _ time.Duration) (control.Entry, error) {
-			entry.Value = []byte(string(entry.Value) + ", advanced")
-			return entry, nil
-		},
+		BackupFile: backupFile, Overwrite: overwrite, Rules: n.newRestoreRules(), Logger: n.logger,
 	})
+	return err
+}
+
+// restoreState restores the stopped node and promotes it, while it reaches no other node.
+func (n *testNode) restoreState(backupFile string, overwrite bool) error {
+	if err := n.restoreInQuarantine(backupFile, overwrite); err != nil {
+		return err
+	}
+	directory, err := statedir.Open(n.config.ControlDirectory())
+	require.NoError(n.t, err)
+	defer directory.Close()
+	state, err := readOwnState(directory.Path())
+	require.NoError(n.t, err)
+	record, err := readClusterRecord(loadMirror(state.Snapshot))
+	require.NoError(n.t, err)
+	b := bootstrapper{directory: directory, node: n.config, logger: n.logger, record: record.Value, lineage: member.GetLineage(state.Snapshot.Revision)}
+	seed := control.FindSeed(state.Snapshot.Entries)
+	seed.Value.Restore.IsQuarantined = false
+	ops := []control.Op{control.SeedSchema.PutOp(seed.Name, seed.Value)}
+	for _, entry := range state.Snapshot.Entries {
+		if entry.Key == control.NodeSchema.Key(state.Node.String()) {
+			row, _ := control.NodeSchema.DecodeEntry(entry)
+			b.self = row.Value
+		} else if entry.Key != ops[0].Key && entry.Key != control.ClusterRecordKey {
+			ops = append(ops, control.Put(entry.Key, entry.Value))
+		}
+	}
+	_, err = b.bootstrapEtcd(n.t.Context(), ops)
 	return err
 }
 

@@ -71,12 +71,11 @@ func TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision(t *testing.
 		c.nodes[0].putValue(fmt.Sprint(index), "after the rollback")
 	}
 	c.nodes[0].deleteKey(testTokenKey)
-	c.nodes[0].putValue(testHoldKey, "after the rollback")
 	require.NoError(t, c.nodes[0].WaitUntilCopied(t.Context()))
 	c.nodes[3].start()
 	c.restoreAsAdvised(c.nodes[3])
 	assert.Empty(t, c.nodes[3].getValue(testTokenKey), "it was revoked after the rollback")
-	assert.Equal(t, "after the rollback", c.nodes[3].getValue(testHoldKey), "both histories have written it")
+	assert.Equal(t, "acknowledged, advanced", c.nodes[3].getValue(testHoldKey), "the rollback had lost it")
 	for index := range 30 {
 		assert.Equal(t, "after the rollback", c.nodes[3].getValue(fmt.Sprint(index)))
 	}

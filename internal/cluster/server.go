@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/preauth"
+	"example.com/fieldcam/internal/restore"
 )
 
 const (
@@ -83,8 +84,8 @@ func (c *Cluster) newServer() *http.Server {
 			case pki.CheckPeerRelease(*r.TLS) != nil:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, pki.ErrOtherRelease.Error(), http.StatusUpgradeRequired)
-			case c.isRealProbeOfDrill(r):
-				http.Error(w, "this node runs a drill", http.StatusServiceUnavailable)
+			case c.isProbeOfQuarantine(r, peer):
+				http.Error(w, errPeerQuarantined.Error(), http.StatusLocked)
 			case c.isRemovedNode(peer) && c.mayLackRow(peer, *r.TLS):
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d is not in the restored state", peer), http.StatusServiceUnavailable)
@@ -140,4 +141,9 @@ func (c *Cluster) isRemovedNode(id control.NodeID) bool {
 	// The row is read after LastNodeID, because one commit writes both.
 	record, err := readClusterRecord(c.store.mirror)
 	return err == nil && id <= record.Value.LastNodeID && !c.store.lookUpNodeEntry(id).Exists()
+}
+
+// hasRemovedNode reports whether the row of id is known to have been deleted.
+func (s *store) hasRemovedNode(id control.NodeID) bool {
+	return restore.HasDeleted(s.mirror, control.NodeSchema.Key(id.String()))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -20,6 +19,7 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -44,9 +44,8 @@ type store struct {
 	aheadRevision atomic.Int64
 	// verifiedPeriod is the last endpoints.quorumPeriod in which the mirror was compared with a snapshot of etcd.
 	verifiedPeriod atomic.Int64
-	// restoreID and isDrill hold those fields of lineageState.
-	restoreID atomic.Value
-	isDrill   atomic.Bool
+	// seed is the last known row of control.SeedSchema, or nil.
+	seed atomic.Pointer[control.Row[control.Seed]]
 	// loadedAt is the statedir.State.SavedAt of the state from which the store began.
 	loadedAt time.Time
 	// joinRevision is statedir.State.JoinRevision.
@@ -77,7 +76,7 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 	s.nodes = control.NewNodeTable(s, logger, nil)
 	self, _ := s.nodes.Get(state.Node)
 	s.joinRevision.Store(int64(cmp.Or(state.JoinRevision, self.JoinRevision, 1)))
-	s.Watch(sourceSchema.Prefix, s.trackRestoreID)
+	s.Watch(control.SeedSchema.Prefix, s.trackSeed)
 	client := rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node))
 	client.Transport = lineageTransport{client.Transport.(*http.Transport), s}
 	s.endpoints = newEndpoints(state.Node, s.nodes, client)
@@ -109,7 +108,7 @@ func (s *store) Get(ctx context.Context, keys ...string) ([]control.Entry, error
 // Sync implements control.Store.
 func (s *store) Sync(ctx context.Context) error {
 	if s.isPausePending.Load() {
-		if err := s.pauseDeletion(ctx); err != nil {
+		if err := restore.PauseDeletion(ctx, s.commitOps); err != nil {
 			return err
 		}
 		s.isPausePending.Store(false)
@@ -119,18 +118,6 @@ func (s *store) Sync(ctx context.Context) error {
 		return err
 	}
 	return s.waitForRevision(ctx, outcome.Revision)
-}
-
-// pauseDeletion stops deletion on all nodes until an administrator confirms.
-func (s *store) pauseDeletion(ctx context.Context) error {
-	if _, err := s.commitOps(ctx, []control.Op{newPauseOp()}); !errors.Is(err, control.ErrConflict) {
-		return err
-	}
-	return nil
-}
-
-func newPauseOp() control.Op {
-	return control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()}).IfRevision(0)
 }
 
 func (s *store) waitForRevision(ctx context.Context, revision control.Revision) error {
@@ -153,11 +140,11 @@ func (s *store) waitForRevision(ctx context.Context, revision control.Revision) 
 // Commit implements control.Store.
 func (s *store) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
 	return control.CommitInContext(ctx, s, ops, func(ctx context.Context, ops []control.Op) (control.Revision, error) {
-		return s.commitOps(ctx, addTombstones(ops))
+		return s.commitOps(ctx, ops...)
 	})
 }
 
-func (s *store) commitOps(ctx context.Context, ops []control.Op) (control.Revision, error) {
+func (s *store) commitOps(ctx context.Context, ops ...control.Op) (control.Revision, error) {
 	outcome, err := s.executeOps(ctx, ops, false)
 	if err != nil {
 		return 0, err

@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -214,13 +215,13 @@ func (s *supervisor) followRestore(ctx context.Context) error {
 
 // pauseDeletionIfSplit pauses deletion while a node of this cluster's table runs in a second cluster, whose holds this one lacks.
 func (s *supervisor) pauseDeletionIfSplit(ctx context.Context) error {
-	if !s.prober.foundSecondCluster.Swap(false) || !s.store.endpoints.hasQuorum() || s.store.mirror.Lookup(newPauseOp().Key).Exists() {
+	if !s.prober.foundSecondCluster.Swap(false) || !s.store.endpoints.hasQuorum() || s.store.mirror.Lookup(control.RestoreSchema.Prefix).Exists() {
 		return nil
 	}
 	s.logger.Warn("pausing deletion, because a restore has split this cluster's nodes into two clusters")
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return s.store.pauseDeletion(ctx)
+	return restore.PauseDeletion(ctx, s.store.commitOps)
 }
 
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a

@@ -32,6 +32,8 @@ type Archive struct {
 	// LocalRetention is how long archived footage stays on the nodes. With 0 it stays until its space is needed.
 	LocalRetention time.Duration `yaml:"local_retention"`
 	ObjectDuration time.Duration `yaml:"object_duration"`
+	// DeletionDelay is how long an expired object stays in the bucket, so that a hold or another writer can stop its deletion.
+	DeletionDelay time.Duration `yaml:"deletion_delay"`
 }
 
 // ReadSecretAccessKey returns the secret from either of its settings.
@@ -76,6 +78,9 @@ func (d *decoder) validateArchive(archive *Archive) {
 		if setting[1] != "" && !filepath.IsAbs(setting[1]) {
 			d.reportProblem("archive."+setting[0], "the value is not an absolute path; start it with /")
 		}
+	}
+	if archive.DeletionDelay < 0 {
+		d.reportProblem("archive.deletion_delay", "%v is negative", archive.DeletionDelay)
 	}
 	if duration := archive.ObjectDuration; duration < minObjectDuration || duration > maxObjectDuration {
 		d.reportProblem("archive.object_duration", "%v is out of range; use %v to %v", duration, minObjectDuration, maxObjectDuration)

@@ -137,7 +137,7 @@ func NewDefault() Node {
 		Cluster:        Cluster{Listen: ":7401"},
 		Mesh:           Mesh{Listen: ":7402"},
 		Storage:        Storage{RepairDelay: 30 * time.Second, RepairMiBPerSecond: 64, CommitInterval: 500 * time.Millisecond},
-		Archive:        Archive{Region: "us-east-1", ObjectDuration: 5 * time.Minute},
+		Archive:        Archive{Region: "us-east-1", ObjectDuration: 5 * time.Minute, DeletionDelay: 24 * time.Hour},
 		API:            API{Listen: ":8443", SessionLifetime: 16 * time.Hour},
 		OIDC:           OIDC{GroupsClaim: "groups", CheckInterval: 5 * time.Minute},
 	}

@@ -37,13 +37,3 @@ func (c Camera) IsInRecoveryGroup() bool {
 func (c Camera) isPlaceholder() bool {
 	return c.CreatedAt == 0 && c.Name == formatPlaceholderName(c.ID) && len(c.FormerGroups) == 0
 }
-
-// replacePlaceholder returns original. Its recovered footage keeps the retention of c's group, since its holds may be lost.
-func (c Camera) replacePlaceholder(original Camera) Camera {
-	if recoveredUntil := parseRecoveryEnd(c.Group); recoveredUntil != 0 {
-		group := original.Group
-		original.Group = c.Group
-		original.moveToGroup(group, recoveredUntil)
-	}
-	return original
-}

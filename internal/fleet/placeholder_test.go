@@ -38,35 +38,25 @@ var testTakeOverTime = media.Timestamp(0).Add(time.Hour)
 func mergeSurvivingCamera(t *testing.T, current, surviving Camera) Camera {
 	op := current.newPutOp()
 	var err error
-	op.Value, err = MergeCameras(control.Entry{Key: op.Key, Value: op.Value, Revision: 2},
-		control.Entry{Key: op.Key, Value: surviving.newPutOp().Value, Revision: 1}, true)
+	op.Value, _, err = MergeCameras(control.Entry{Key: op.Key, Value: op.Value, Revision: 2},
+		control.Entry{Key: op.Key, Value: surviving.newPutOp().Value, Revision: 1}, control.MergeContext{})
 	require.NoError(t, err)
 	merged, _ := ParseCameraOp(op)
 	return merged
 }
 
-func TestSecondReturningDiskMovesARecoveredCamera(t *testing.T) {
+func TestRecoveredCameraKeepsTheRetentionOfEveryGroupInAnyOrder(t *testing.T) {
 	original := Camera{ID: 7, Name: "Plow 3", Group: "roads", CreatedAt: 10}
 	moved := original
 	moved.moveToGroup("parks", 20)
 	placeholder, _ := ParseCameraOp(NewPlaceholderOp(original.ID, testTakeOverTime))
-	expected := moved
-	expected.FormerGroups = map[string]media.Timestamp{"roads": 20, placeholder.Group: testTakeOverTime.Add(time.Second)}
-	require.Equal(t, expected, mergeSurvivingCamera(t, mergeSurvivingCamera(t, placeholder, original), moved))
-	require.Equal(t, expected, mergeSurvivingCamera(t, mergeSurvivingCamera(t, placeholder, moved), original))
-
-	placeholder.moveToGroup("fire", testTakeOverTime.Add(time.Minute))
-	require.Equal(t, "fire", mergeSurvivingCamera(t, placeholder, moved).Group, "a move after the take-over is the later one")
-}
-
-func TestRenamedPlaceholderKeepsTheRetentionOfItsGroup(t *testing.T) {
-	moved := Camera{ID: 7, Name: "Plow 3", Group: "roads", CreatedAt: 10}
-	moved.moveToGroup("parks", 20)
-	placeholder, _ := ParseCameraOp(NewPlaceholderOp(moved.ID, testTakeOverTime))
-	placeholder.Name = "Plow 4"
-	merged := mergeSurvivingCamera(t, placeholder, moved)
-	require.Equal(t, []string{"Plow 4", "parks"}, []string{merged.Name, merged.Group})
-	require.Greater(t, merged.FormerGroups[placeholder.Group], testTakeOverTime)
-	require.Equal(t, merged, mergeSurvivingCamera(t, merged, moved), "the merge is idempotent")
-	require.Equal(t, merged.FormerGroups, mergeSurvivingCamera(t, moved, placeholder).FormerGroups, "the placeholder is the surviving row")
+	renamed := placeholder
+	renamed.Name = "Plow 4"
+	for _, rows := range [][3]Camera{{placeholder, original, moved}, {placeholder, moved, original}, {renamed, moved, original}, {moved, placeholder, original}} {
+		merged := mergeSurvivingCamera(t, mergeSurvivingCamera(t, rows[0], rows[1]), rows[2])
+		for group, keptUntil := range map[string]media.Timestamp{"roads": 20, "parks": testTakeOverTime, placeholder.Group: testTakeOverTime} {
+			require.True(t, merged.Group == group || merged.FormerGroups[group] >= keptUntil, "group %q in %+v", group, merged)
+		}
+		require.Equal(t, merged, mergeSurvivingCamera(t, merged, rows[1]), "the merge is idempotent")
+	}
 }

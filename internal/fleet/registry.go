@@ -45,7 +45,7 @@ type Camera struct {
 // CameraKeyPrefix precedes the ID in the control key of each camera.
 const CameraKeyPrefix = "fleet/cameras/"
 
-var cameraSchema = control.Schema[Camera]{Prefix: CameraKeyPrefix, Version: 1}
+var cameraSchema = control.Schema[Camera]{Prefix: CameraKeyPrefix, Version: 1, Tracking: control.TrackDeletions}
 
 func formatRowName(id media.CameraID) string { return strconv.FormatUint(uint64(id), 10) }
 

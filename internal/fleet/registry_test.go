@@ -220,16 +220,16 @@ func TestNamesThatDifferInInvisibleCharactersHaveOneKey(t *testing.T) {
 	}
 }
 
-func TestMergeOfTwoCamerasWithOneIDNamesBothAndKeepsTheRetentionOfBoth(t *testing.T) {
+func TestMergeOfTwoCamerasWithOneIDListsTheOtherAndKeepsTheRetentionOfBoth(t *testing.T) {
 	newEntry := func(camera Camera) control.Entry {
 		return control.Entry{Key: camera.newPutOp().Key, Value: camera.newPutOp().Value, Revision: 1}
 	}
 	entry := newEntry(Camera{ID: 7, Name: "Unit 1", Group: "patrol", CreatedAt: 10})
-	var err error
-	entry.Value, err = MergeCameras(entry, newEntry(Camera{ID: 7, Name: "Engine 2", Group: "fire", CreatedAt: 20}), true)
+	value, unapplied, err := MergeCameras(entry, newEntry(Camera{ID: 7, Name: "Engine 2", Group: "fire", CreatedAt: 20}), control.MergeContext{})
+	entry.Value = value
 	require.NoError(t, err)
 	merged, err := cameraSchema.DecodeEntry(entry)
 	require.NoError(t, err)
-	require.Equal(t, "Unit 1 or Engine 2", merged.Value.Name)
+	require.Contains(t, unapplied, `Camera "Unit 1" had the name "Engine 2".`)
 	require.NotZero(t, merged.Value.FormerGroups["fire"])
 }

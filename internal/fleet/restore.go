@@ -1,12 +1,11 @@
 package fleet
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -44,95 +43,56 @@ func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entr
 	return entry, nil
 }
 
-// MergeAllocators returns the value of the allocator's row that is past the IDs of both entries.
-func MergeAllocators(first, second control.Entry, _ bool) ([]byte, error) {
-	firstRow, firstErr := allocatorSchema.DecodeEntry(first)
-	secondRow, err := allocatorSchema.DecodeEntry(second)
-	merged := firstRow.Value
-	merged.LastID = max(merged.LastID, secondRow.Value.LastID)
-	return allocatorSchema.PutOp("", merged).Value, errors.Join(firstErr, err)
-}
+// MergeAllocators passes the IDs that either history has issued.
+var MergeAllocators = allocatorSchema.NewMergeFunc(func(m *control.Merge[allocator]) {
+	if m.Current = cmp.Or(m.Current, m.Other); m.Other != nil {
+		m.Current.LastID = max(m.Current.LastID, m.Other.LastID)
+	}
+})
 
-// MergeCameras returns the value of a camera's row that changed after a restored state was saved. In a
-// conflict the current name and the later move win, and the retention of every group of either row applies.
-func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, error) {
-	if !isConflict || !surviving.Exists() {
-		return control.KeepLaterChange(current, surviving, isConflict)
-	}
-	present, presentErr := cameraSchema.DecodeEntry(current)
-	earlier, err := cameraSchema.DecodeEntry(surviving)
-	if present.Value.isPlaceholder() {
-		return present.Value.replacePlaceholder(earlier.Value).newPutOp().Value, err
-	}
-	if present.Value.sharesOnlyIDWith(earlier.Value) {
-		return MergeAbandonedCamera(current, surviving)
-	}
-	first, last := earlier.Value, present.Value
-	if first.findLastMoveTime() > last.findLastMoveTime() {
-		first, last = last, first
-	}
-	merged := present.Value
-	merged.Group, merged.FormerGroups = first.Group, map[string]media.Timestamp{}
-	maps.Copy(merged.FormerGroups, first.FormerGroups)
-	for group, leftAt := range last.FormerGroups {
-		merged.FormerGroups[group] = max(leftAt, merged.FormerGroups[group])
-	}
-	merged.moveToGroup(last.Group, max(last.findLastMoveTime(), parseRecoveryEnd(first.Group)))
-	return merged.newPutOp().Value, errors.Join(presentErr, err)
-}
-
-// AdoptLostEdits is the control.RollbackMergeFunc of cameras. Renames and moves have times, which order them across a rollback.
-func AdoptLostEdits(later, lost control.Entry, _ control.Revision) ([]byte, error) {
-	laterRow, laterErr := cameraSchema.DecodeEntry(later)
-	lostRow, err := cameraSchema.DecodeEntry(lost)
-	if err := errors.Join(laterErr, err); err != nil {
-		return nil, err
-	}
-	if camera := laterRow.Value; lostRow.Value.RenamedAt > camera.RenamedAt && !camera.sharesOnlyIDWith(lostRow.Value) {
-		camera.Name, camera.RenamedAt = lostRow.Value.Name, lostRow.Value.RenamedAt
-		later.Value = camera.newPutOp().Value
-	}
-	return MergeCameras(later, lost, true)
-}
-
-// MergeAbandonedCamera keeps the current name and group. The groups of the abandoned row only extend the retention of the
-// footage so far.
-func MergeAbandonedCamera(current, abandoned control.Entry) ([]byte, error) {
-	if !current.Exists() {
-		return abandoned.Value, nil
-	}
-	present, presentErr := cameraSchema.DecodeEntry(current)
-	other, err := cameraSchema.DecodeEntry(abandoned)
-	const separator = " or "
-	if name := present.Value.Name; present.Value.sharesOnlyIDWith(other.Value) && !slices.Contains(strings.Split(name, separator), other.Value.Name) {
-		const partLength = (maxNameLength - len(separator)) / 2 // The footage may be that of either camera.
-		present.Value.Name = normalizeText(fmt.Sprintf("%.*s%s%.*s", partLength, name, separator, partLength, other.Value.Name))
-	}
-	leftTimes := map[string]media.Timestamp{}
-	maps.Copy(leftTimes, other.Value.FormerGroups)
-	if _, isKnown := present.Value.FormerGroups[other.Value.Group]; !isKnown || other.Value.findLastMoveTime() > present.Value.findLastMoveTime() {
-		leftTimes[other.Value.Group] = media.NewTimestamp(time.Now())
-	}
-	for group, leftAt := range present.Value.FormerGroups {
-		leftTimes[group] = max(leftAt, leftTimes[group])
-	}
-	delete(leftTimes, present.Value.Group)
-	present.Value.FormerGroups = leftTimes
-	return present.Value.newPutOp().Value, errors.Join(presentErr, err)
-}
-
-// sharesOnlyIDWith reports whether rolled-back voters have issued the ID of c to another camera.
-func (c Camera) sharesOnlyIDWith(other Camera) bool {
-	return c.CreatedAt != other.CreatedAt && c.CreatedAt != 0 && other.CreatedAt != 0
-}
-
-// findLastMoveTime returns zero if c was never moved. The replacement of a placeholder sorts before every move by a user.
-func (c Camera) findLastMoveTime() (last media.Timestamp) {
-	for group, leftAt := range c.FormerGroups {
-		if leftAt == parseRecoveryEnd(group) {
-			leftAt = min(leftAt, 1)
+// MergeCameras adds a missing camera, even a deleted one, since the other history may have its footage. The footage so far gets the
+// retention of all groups of both rows, and a caller's link that either has ended stays ended.
+var MergeCameras = cameraSchema.NewMergeFunc(func(m *control.Merge[Camera]) {
+	current, other := m.Current, m.Other
+	switch {
+	case other == nil && current != nil && m.IsChanged:
+		m.ListUnapplied("Camera %q was deleted.", current.Name)
+	case other == nil || current == nil && m.IsQuarantined:
+	case current == nil:
+		m.Current = other
+	case current.isPlaceholder() && !m.IsQuarantined:
+		group := other.Group
+		other.Group, m.Current = current.Group, other
+		other.moveToGroup(group, parseRecoveryEnd(current.Group)) // Its holds may be lost, so the recovered footage keeps that group's period.
+	default:
+		if link, otherLink := current.GetCallerLink(), other.GetCallerLink(); link != nil && otherLink != nil {
+			link.EndedAt, link.PhoneDigest = cmp.Or(link.EndedAt, otherLink.EndedAt), cmp.Or(link.PhoneDigest, otherLink.PhoneDigest)
 		}
-		last = max(last, leftAt)
+		if m.IsQuarantined {
+			return
+		}
+		if other.Name != current.Name && (other.RenamedAt >= current.RenamedAt || other.CreatedAt != current.CreatedAt) {
+			m.ListUnapplied("Camera %q had the name %q.", current.Name, other.Name)
+		}
+		if other.ExternalID != current.ExternalID {
+			m.ListUnapplied("Camera %q had the external ID %q.", current.Name, other.ExternalID)
+		}
+		if other.Source != nil && current.Source != nil && other.Source.URL != current.Source.URL {
+			m.ListUnapplied("Camera %q had another source URL.", current.Name)
+		}
+		leftTimes := maps.Collect(maps.All(other.FormerGroups))
+		if other.Group != current.Group && current.FormerGroups[other.Group] <= other.findLastMoveTime() {
+			m.ListUnapplied("Camera %q was in the group %q.", current.Name, other.Group)
+			leftTimes[other.Group] = max(media.NewTimestamp(time.Now()), other.findLastMoveTime()+1)
+		}
+		for group, leftAt := range current.FormerGroups {
+			leftTimes[group] = max(leftAt, leftTimes[group])
+		}
+		current.FormerGroups = leftTimes
 	}
-	return last
+})
+
+// findLastMoveTime returns zero if c was never moved.
+func (c Camera) findLastMoveTime() media.Timestamp {
+	return slices.Max(slices.AppendSeq([]media.Timestamp{0}, maps.Values(c.FormerGroups)))
 }

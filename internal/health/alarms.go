@@ -36,6 +36,7 @@ var AlarmKinds = []client.AlarmKind{
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
 	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmGatewayDown, client.AlarmLinkCut,
 	client.AlarmGatewayCopied, client.AlarmCamerasOffline, client.AlarmWebhookFailing,
+	client.AlarmQuarantine, client.AlarmUnappliedChanges,
 }
 
 type alarmList []client.Alarm
@@ -60,6 +61,7 @@ func (m *Monitor) computeAlarms(role auth.Role, state *State, rules []retention.
 	if !state.HasQuorum {
 		recovery = m.config.DescribeRecovery()
 	}
+	m.addRestoreSteps(&alarms, role)
 	alarms.addOutages(nodes, state.HasQuorum, recovery)
 	alarms.addNodeFaults(nodes)
 	alarms.addCutLinks(state.cutLinks)

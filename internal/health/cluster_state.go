@@ -141,7 +141,7 @@ func (m *Monitor) describeNodes(nodes []control.NodeInfo, storage repair.Status)
 		node := client.NodeStatus{
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain, Subcluster: int(info.Subcluster),
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
-			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
+			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull && !m.isQuarantined(), DiskStalled: peer.Health.DiskStalled,
 			Degraded: peer.Health.Degraded, Stalling: peer.Health.Stalling, BehindCutLink: isBehindCutLink(peer, m.config.Mesh.Links()),
 			ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/web"
 )
 
@@ -29,11 +30,14 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
+	unappliedChanges := restore.NewUnappliedChanges(n.cluster.Store())
+	n.addCleanup(unappliedChanges.Close)
 	n.events = ingest.EventRecorder{Log: auditLog, Fleet: n.fleet, NodeName: n.settings.Name, Now: n.readClusterTime}
 	gateways := n.buildGateways()
 	n.health = health.New(health.Config{
 		Mesh: n.mesh, Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum, DescribeRecovery: n.cluster.DescribeRecovery, Health: n.getHealth,
 		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
+		IsQuarantined: n.cluster.IsQuarantined, ListUnappliedChanges: unappliedChanges.ListDescriptions,
 		Logger: n.logger, Registerer: n.registry,
 	})
 	whepServer, err := n.buildWHEP()
@@ -53,6 +57,8 @@ func (n *node) buildAPI() error {
 		Nodes:              n.cluster.Nodes(),
 		HasQuorum:          n.cluster.HasQuorum,
 		DescribeRecovery:   n.cluster.DescribeRecovery,
+		Quarantine:         n.cluster,
+		UnappliedChanges:   unappliedChanges,
 		WaitUntilCopied:    n.cluster.WaitUntilCopied,
 		Health:             n.getHealth,
 		Mesh:               n.mesh,

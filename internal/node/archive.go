@@ -11,15 +11,17 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/bootstrap"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/recording/retention"
 )
 
 func (n *node) buildArchive() (driver.Settings, error) {
 	settings := n.settings.Archive
 	archiveConfig := archive.Config{
 		Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Self: n.mesh.Self().Node, Store: n.store, Logger: n.logger,
-		Installation: identifyInstallation(os.DirFS("/"), readCreationTime(n.settings.StateDirectory)),
+		IsQuarantined: n.cluster.IsQuarantined, DeletionDelay: settings.DeletionDelay,
 		AdvanceCounters: func(ctx context.Context, elapsed time.Duration) error {
 			return bootstrap.AdvanceStoredCounters(ctx, n.cluster.Store(), elapsed)
 		},
@@ -36,9 +38,10 @@ func (n *node) buildArchive() (driver.Settings, error) {
 	n.addCleanup(archived.Close)
 	return driver.Settings{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
-		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras, MergeDrillCamera: fleet.MergeDrillCamera,
-		NewPlaceholderOp: fleet.NewPlaceholderOp, ReadOrigins: func() (driver.Origins, error) { return n.cluster.ReadOrigins() },
-		IsDrill: n.cluster.IsDrill,
+		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, NewPlaceholderOp: fleet.NewPlaceholderOp,
+		MergePolicy: func(ctx context.Context, entries []control.Entry) error {
+			return bootstrap.RestoreRules.MergePolicy(ctx, n.cluster.Store(), entries, retention.RuleSchema.Prefix)
+		},
 	}, nil
 }
 

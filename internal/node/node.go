@@ -98,14 +98,11 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 
 	defer func() { err = errors.Join(err, n.closeAll()) }()
 	n.cluster, err = cluster.Open(ctx, cluster.Config{
-		Node:                settings,
-		MergeEntry:          bootstrap.MergeEntry,
-		MergeAbandonedEntry: bootstrap.MergeAbandonedEntry, MergeLostEntry: bootstrap.MergeLostEntry,
-		CheckMount:        func(dataDirectory string) error { return store.CheckMount(settings.StateDirectory, dataDirectory) },
-		ShortensRetention: bootstrap.ShortensRetention,
-		ListRequiredKeys:  bootstrap.ListRequiredKeys,
-		Logger:            logger,
-		Registerer:        n.registry,
+		Node:         settings,
+		RestoreRules: bootstrap.RestoreRules,
+		CheckMount:   func(dataDirectory string) error { return store.CheckMount(settings.StateDirectory, dataDirectory) },
+		Logger:       logger,
+		Registerer:   n.registry,
 	})
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ func (n *node) buildStore() (err error) {
 		StateDirectory: n.settings.StateDirectory,
 		ClusterID:      fmt.Sprintf("%x", n.getClusterKey().Public()),
 		Now:            n.readClusterTime,
+		IsQuarantined:  n.cluster.IsQuarantined,
 		OnCommit:       barrier.HandleCommit,
 		CommitInterval: n.settings.Storage.CommitInterval,
 		BufferBytes:    n.budget.store,

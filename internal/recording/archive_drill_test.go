@@ -9,11 +9,12 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/recording/retention"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-// drillKey is the control key that makes a testCluster a declared drill.
-const drillKey = "test/drill"
+// quarantineKey is the control key that makes a testCluster a drill, which is a restore in quarantine.
+const quarantineKey = "test/drill"
 
 func (c *testCluster) waitForPolicyExchange() {
 	c.waitUntil("the policy is exchanged", func() bool { return c.nodes[0].ExchangePolicy(c.t.Context()) == nil })
@@ -29,21 +30,21 @@ func startRestoredCluster(t *testing.T, shared *buckettest.Memory, rule retentio
 	return c
 }
 
-// startDeclaredDrill returns a cluster with archived footage and its drill. Both keep the group "even" for 200 years.
-func startDeclaredDrill(t *testing.T, shared *buckettest.Memory) (original, drill *testCluster) {
+// startDrill returns a cluster with archived footage and its drill. Both keep the group "even" for 200 years.
+func startDrill(t *testing.T, shared *buckettest.Memory) (original, drill *testCluster) {
 	original, rule := startCluster(t, 2, Config{}, disableCommitTimer), retention.Rule{Group: "even", Period: 200 * 365 * day}
 	original.commitOps(retention.RuleSchema.PutOp(rule.Group, rule))
 	original.storeFrames(storetest.NewStream(1).Frames(0, 50), 0, 1)
 	original.enableArchive(shared, 0, 1)
 	original.evictAll()
 	original.waitForPolicyExchange()
-	return original, startRestoredCluster(t, shared, rule, control.Put(drillKey, []byte("true")))
+	return original, startRestoredCluster(t, shared, rule, control.Put(quarantineKey, []byte("true")))
 }
 
-func TestDeclaredDrillChangesNoRuleOfALaterRestore(t *testing.T) {
+func TestDrillChangesNoRuleOfALaterRestore(t *testing.T) {
 	t.Parallel()
 	shared := &buckettest.Memory{}
-	original, drill := startDeclaredDrill(t, shared)
+	original, drill := startDrill(t, shared)
 	drill.stopNode(0)
 	expected := []retention.Rule{{Group: "even", Period: 100 * 365 * day}, {Group: "odd", Period: 100 * 365 * day}}
 	original.commitOps(retention.RuleSchema.PutOp("even", expected[0]), retention.RuleSchema.PutOp("odd", expected[1]))
@@ -52,12 +53,15 @@ func TestDeclaredDrillChangesNoRuleOfALaterRestore(t *testing.T) {
 	original.stopNode(1)
 
 	restored := startRestoredCluster(t, shared, expected[0])
-	require.Equal(t, expected, restored.nodes[0].ListRetention())
+	require.Equal(t, expected[:1], restored.nodes[0].ListRetention())
+	unapplied := restore.NewUnappliedChanges(restored.control)
+	defer unapplied.Close()
+	require.Equal(t, []string{`Group "odd" had the shorter retention period of 36500 days (3153600000 s).`}, unapplied.ListDescriptions())
 }
 
-func TestDeclaredDrillCannotTakeOverTheArchive(t *testing.T) {
+func TestDrillCannotTakeOverTheArchive(t *testing.T) {
 	t.Parallel()
-	_, drill := startDeclaredDrill(t, &buckettest.Memory{})
+	_, drill := startDrill(t, &buckettest.Memory{})
 	require.ErrorIs(t, drill.nodes[0].TakeOverArchive(t.Context()), footage.ErrInvalidArgument)
 	require.True(t, drill.nodes[0].config.Archive.Archive.GetStatus().AwaitsTakeOver)
 }

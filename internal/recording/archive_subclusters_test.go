@@ -1,14 +1,12 @@
 package recording
 
 import (
-	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
@@ -120,28 +118,6 @@ func TestDrillReadsTheArchiveWhileTheOldNodesAreListed(t *testing.T) {
 	drill.waitForArchive(isAllArchived)
 	frames, _ := drill.collectReplay(0, storetest.NewStream(1).Times(0, 98))
 	require.Equal(t, storetest.NewStream(1).Frames(0, 98), frames)
-}
-
-func TestNewHostsOfOneSubclusterAreNoClone(t *testing.T) {
-	t.Parallel()
-	c, shared := startDividedCluster(t, "0av 0bv 1a 1b", Config{}), &buckettest.Memory{}
-	startOnNewHosts := func(indexes ...int) {
-		c.stopNodes(indexes...)
-		present := map[control.NodeID]archive.Installation{}
-		for _, index := range indexes {
-			node := c.nodes[index]
-			node.installation, node.bucket = archive.Installation{ID: rand.Text()}, shared
-			c.restartNode(index, node.storeConfig.FS)
-			present[node.self] = node.installation
-		}
-		c.waitUntil("the hosts are registered", func() bool { return c.nodes[0].config.Archive.Archive.HasInstallations(present) })
-	}
-	c.config.Archive.ObjectDuration = time.Second
-	startOnNewHosts(0, 1, 2, 3)
-	startOnNewHosts(2, 3)
-	require.False(t, c.nodes[0].HasUnconfirmedRestore())
-	startOnNewHosts(0, 1, 2, 3)
-	require.True(t, c.nodes[0].HasUnconfirmedRestore())
 }
 
 func TestComparisonWithAnArchiveFollowsChanges(t *testing.T) {

@@ -26,6 +26,7 @@ import (
 	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/recording/retention"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -34,28 +35,20 @@ import (
 func (node *testNode) configureArchive(config Config) (driver.Settings, func()) {
 	opened := archive.New(archive.Config{
 		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
-		Control: config.Control, Self: config.Mesh.Self().Node, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger, Installation: node.installation,
+		Control: config.Control, Self: config.Mesh.Self().Node, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger,
+		IsQuarantined:   func() bool { return len(control.ListEntries(config.Control, quarantineKey)) > 0 },
 		AdvanceCounters: func(context.Context, time.Duration) error { return nil },
 	})
-	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
-	config.Archive.ReadOrigins = func() (driver.Origins, error) { return unrestoredOrigins{}, nil }
-	config.Archive.IsDrill = func() bool { return len(control.ListEntries(config.Control, drillKey)) > 0 }
-	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
+	config.Archive.Archive, config.Archive.CameraPrefix = opened, "cameras/"
+	config.Archive.MergePolicy = func(ctx context.Context, entries []control.Entry) error {
+		return restore.Rules{ByPrefix: map[string]restore.Rule{
+			"cameras/": {Merge: control.MergeUnion}, retention.HoldSchema.Prefix: {Merge: retention.MergeHolds}, retention.RuleSchema.Prefix: {Merge: retention.MergeRules},
+		}}.MergePolicy(ctx, config.Control, entries, retention.RuleSchema.Prefix)
+	}
 	config.Archive.NewPlaceholderOp = func(id media.CameraID, _ media.Timestamp) control.Op {
 		return control.Put(fmt.Sprint("cameras/", id), []byte("placeholder"))
 	}
 	return config.Archive, opened.Close
-}
-
-// unrestoredOrigins describes a control state with one lineage.
-type unrestoredOrigins struct{}
-
-func (unrestoredOrigins) HasTombstone(string) bool { return false }
-
-func (unrestoredOrigins) FindOrigin(control.Entry) control.Revision { return 0 }
-
-func (unrestoredOrigins) NewOriginOps([]control.Op, map[string]control.Revision) []control.Op {
-	return nil
 }
 
 // enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.
@@ -461,11 +454,11 @@ func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testi
 	original.stopNode(1)
 
 	drill := startCluster(t, 1, Config{})
-	drill.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
+	drill.commitOps(control.RestoreSchema.PutOp("", control.Restore{}), control.Put(quarantineKey, []byte{1}))
 	drill.enableArchive(shared, 0)
-	drill.waitUntil("the drill has merged the policy", func() bool { return len(drill.nodes[0].ListRetention()) > 0 })
+	drill.waitUntil("the drill has merged the policy", func() bool { return len(drill.nodes[0].ListHolds()) > 0 })
 	drill.commitOps(retention.RuleSchema.PutOp("tested", retention.Rule{Group: "tested", Period: time.Hour}))
-	drill.waitUntil("its policy is in the bucket", func() bool { return drill.nodes[0].ExchangePolicy(t.Context()) == nil })
+	drill.waitUntil("it has exchanged policies", func() bool { return drill.nodes[0].ExchangePolicy(t.Context()) == nil })
 	drill.stopNode(0)
 
 	// The backup is older than the archive, the hold and the present rules.

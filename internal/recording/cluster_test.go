@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
@@ -48,8 +47,7 @@ type testNode struct {
 	*Service
 	storeConfig store.Config
 	// bucket is nil for a node without the archive setting.
-	bucket       bucket.Bucket
-	installation archive.Installation
+	bucket bucket.Bucket
 	// stop is nil while the node is down.
 	stop func()
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/footage"
 	"example.com/fieldcam/internal/recording/repair"
 	"example.com/fieldcam/internal/recording/retention"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -118,5 +118,5 @@ func TestHoldOfTheLargestSizeFitsOneCommit(t *testing.T) {
 	}
 	auditedIDs, err := json.Marshal(hold.Cameras) // The API adds them to the commit.
 	require.NoError(t, err)
-	require.Less(t, retention.HoldSchema.PutOp("", hold).Size()+len(auditedIDs), control.MaxCommitBytes-driver.MaxMergedBytes)
+	require.Less(t, retention.HoldSchema.PutOp("", hold).Size()+len(auditedIDs), control.MaxCommitBytes-restore.MaxBatchBytes)
 }

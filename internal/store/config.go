@@ -60,6 +60,8 @@ type Config struct {
 	OnCommit func([]Commit, error)
 	// Now returns cluster time, which dates the arrival of frames and aligns commits. It defaults to the wall clock.
 	Now func() media.Timestamp
+	// IsQuarantined, unless nil, makes the store refuse frames as a full one does. It must not block.
+	IsQuarantined func() bool
 	// CommitInterval is the longest time that a frame waits for its group commit to start.
 	CommitInterval time.Duration
 	// BufferBytes limits the frames that are accepted and not yet durable. Their payloads are
@@ -87,6 +89,9 @@ func (c Config) withDefaults() Config {
 	c.FS = cmp.Or(c.FS, diskcall.DefaultFS)
 	if c.Now == nil {
 		c.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
+	}
+	if c.IsQuarantined == nil {
+		c.IsQuarantined = func() bool { return false }
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.CommitInterval = cmp.Or(c.CommitInterval, DefaultCommitInterval)

@@ -103,7 +103,7 @@ func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitByt
 	defer s.queueMutex.Unlock()
 	d := s.selectDisk(frame.Camera)
 	switch {
-	case d == nil && s.Health().Full:
+	case d == nil && s.Health().Full || s.config.IsQuarantined():
 		return ErrFull
 	case d == nil || s.bufferedBytes > 0 && s.bufferedBytes+size > limitBytes:
 		return ErrBusy

@@ -122,7 +122,7 @@ func (s *Store) Close() (err error) {
 
 // Health reports whether the store accepts frames. It takes no lock.
 func (s *Store) Health() Health {
-	if slices.ContainsFunc(s.disks, (*disk).isWritable) {
+	if slices.ContainsFunc(s.disks, (*disk).isWritable) && !s.config.IsQuarantined() {
 		return Health{}
 	}
 	isWorking := slices.ContainsFunc(s.disks, (*disk).isWorking)

@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	schema      = control.Schema[endpoint]{Prefix: KeyPrefix, Version: 1}
+	schema      = control.Schema[endpoint]{Prefix: KeyPrefix, Version: 1, Tracking: control.TrackWrites}
 	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
 )
 

@@ -38,9 +38,13 @@ func startArchivedCluster(t *testing.T) *archiveFixture {
 	return f
 }
 
-func (f *archiveFixture) listPolicies(t *testing.T) (keys []string) {
+func (f *archiveFixture) listPolicies(t *testing.T) []string {
+	return slices.DeleteFunc(f.listKeys(t), func(key string) bool { return !strings.Contains(key, "/policies/") })
+}
+
+func (f *archiveFixture) listKeys(t *testing.T) (keys []string) {
 	for entry, err := range f.bucket.List(t.Context(), bucket.Query{}) {
-		if assert.NoError(t, err) && strings.Contains(entry.Key, "/policies/") {
+		if assert.NoError(t, err) {
 			keys = append(keys, entry.Key)
 		}
 	}
@@ -67,10 +71,13 @@ func (f *archiveFixture) stopNodes(t *testing.T) {
 	}
 }
 
-// startNode runs a subcommand of "cluster" on a stopped node, and starts it.
+// startNode runs a subcommand of "cluster" on a stopped node, and starts it. It also promotes a restore.
 func (f *archiveFixture) startNode(t *testing.T, index int, command string) {
 	workstation{t, t.TempDir()}.runCommand("cluster " + command + " --config " + f.Nodes()[index].ConfigFile)
 	require.NoError(t, f.Restart(index, localcluster.DiskKeep))
+	if strings.HasPrefix(command, "restore") && !strings.Contains(command, "--drill") {
+		workstation{t, t.TempDir()}.runCommand("cluster promote --config " + f.Nodes()[index].ConfigFile)
+	}
 }
 
 // takeOver also waits for the index, without which the command fails.
@@ -81,18 +88,22 @@ func takeOver(t *testing.T, w workstation) {
 	})
 }
 
-func TestCopyOfAllNodesContinuesAsARestoredClusterAndIssuesNewCameraIDs(t *testing.T) {
+func TestRollbackOfAllNodesPausesDeletionAndIssuesNewCameraIDs(t *testing.T) {
 	t.Parallel()
 	f := startArchivedCluster(t)
 	w := f.newWorkstation(t)
+	startNodes := func(disk localcluster.Disk) {
+		require.NoError(t, errors.Join(f.Restart(0, disk), f.Restart(1, disk), f.WaitUntilReady(t.Context())))
+	}
 	f.stopNodes(t)
 	require.NoError(t, f.SnapshotDisks())
-	for index := range f.Nodes() {
-		require.NoError(t, f.Restart(index, localcluster.DiskOld))
-	}
-	require.NoError(t, f.WaitUntilReady(t.Context()))
+	startNodes(localcluster.DiskKeep)
+	f.changePolicy(t, w, "hold add 214 --case 27-1 --start 1h")
+	f.stopNodes(t)
+	startNodes(localcluster.DiskOld)
 	w.waitForOutput("status", "fieldcam archive take-over")
 	w.waitForOutput("status", "Deletion of expired footage is paused")
+	w.waitForOutput("hold list", "27-1")
 	assert.Greater(t, f.addPatrolCamera(t, "215").ID, client.CameraID(fleet.MaxCameraCount))
 }
 
@@ -107,31 +118,36 @@ func TestErasedDrillMovesNoCameraAndRevivesNoHoldAtTheNextRestore(t *testing.T) 
 	f.stopNodes(t)
 	disk := f.Nodes()[0].DiskDirectory
 	require.NoError(t, os.Rename(disk, disk+".real"))
-	f.startNode(t, 0, "restore "+drillBackup)
-	waitUntil(t, "the drill has written a policy", func() bool { return len(f.listPolicies(t)) == 2*policyCopyCount })
-	f.changePolicy(t, w, "camera move 214 roads")
-	f.changePolicy(t, w, "hold add 214 --case drill --start 1h")
+	keys := f.listKeys(t)
+	f.startNode(t, 0, "restore --drill "+drillBackup)
+	w.waitForOutput("status", "fieldcam archive take-over")
+	w.runCommand("camera move 214 roads")
+	w.runCommand("hold add 214 --case drill --start 1h")
+	w.requireFailure("archive take-over --yes", "quarantine")
+	require.Equal(t, keys, f.listKeys(t))
 	require.NoError(t, errors.Join(f.Kill(0), os.RemoveAll(disk), os.Rename(disk+".real", disk)))
 
 	require.NoError(t, errors.Join(f.Restart(0, localcluster.DiskKeep), f.Restart(1, localcluster.DiskKeep), f.WaitUntilReady(t.Context())))
 	holds, err := f.admin.ListHolds(t.Context())
 	require.NoError(t, err)
-	w.runCommand("hold release " + holds[0].ID + " --yes")
+	f.changePolicy(t, w, "hold release "+holds[0].ID+" --yes")
 	w.runCommand("camera revoke 215")
-	w.runCommand("camera delete 215")
+	f.changePolicy(t, w, "camera delete 215")
 	f.stopNodes(t)
 	f.startNode(t, 0, "restore")
 	takeOver(t, w)
 	assert.Regexp(t, "214 +patrol", w.runCommand("camera list"))
 	assert.NotRegexp(t, "215 +patrol", w.runCommand("camera list"))
 	assert.NotContains(t, w.runCommand("hold list"), "27-1")
-	assert.Contains(t, w.runCommand("hold list"), "drill", "it may be a restore that was in use")
+	assert.NotContains(t, w.runCommand("hold list"), "drill")
 }
 
-func TestDiskThatReturnsAfterARestoreOverridesTheOlderPolicyInTheBucket(t *testing.T) {
+func TestRestoreTakesTheLongestPeriodOfTheBucketAndTheDisksAndListsRenames(t *testing.T) {
 	t.Parallel()
 	f := startArchivedCluster(t)
 	w := f.newWorkstation(t)
+	f.changePolicy(t, w, "retention set patrol 7d --yes")
+	w.runCommand("cluster backup " + f.backupPath + " --unencrypted --config " + f.Nodes()[0].ConfigFile)
 	f.changePolicy(t, w, "camera rename 214 renamed")
 	f.changePolicy(t, w, "retention set patrol 30d --yes")
 	require.NoError(t, f.server.Pause())
@@ -143,8 +159,8 @@ func TestDiskThatReturnsAfterARestoreOverridesTheOlderPolicyInTheBucket(t *testi
 
 	f.startNode(t, 0, "restore "+f.backupPath)
 	takeOver(t, w)
-	assert.NotRegexp(t, "214 +patrol", w.runCommand("camera list"))
+	w.waitForOutput("retention list", "patrol 1 30d")
 	f.startNode(t, 1, "join "+w.runCommand("cluster token --config "+f.Nodes()[0].ConfigFile))
-	w.waitForOutput("camera list", "newest patrol")
+	w.waitForOutput("cluster changes", `Camera "214" had the name "newest".`)
 	w.waitForOutput("retention list", "patrol 1 365d")
 }

@@ -188,7 +188,7 @@ func (f *archiveFixture) restartWithSecret(t *testing.T, index int, secret strin
 	require.NoError(t, f.Reconfigure(index, func(node *config.Node) {
 		f.server.ConfigureArchive(&node.Archive)
 		node.Archive.SecretAccessKey, node.Archive.SecretAccessKeyFile = "", path
-		node.Archive.ObjectDuration, node.Archive.LocalRetention = time.Second, time.Millisecond
+		node.Archive.ObjectDuration, node.Archive.LocalRetention, node.Archive.DeletionDelay = time.Second, time.Millisecond, 2*time.Second
 	}))
 	require.NoError(t, f.Restart(index, localcluster.DiskKeep))
 }
@@ -262,11 +262,14 @@ func (f *archiveFixture) testRecovery(t *testing.T) {
 	w = f.newWorkstation(t)
 	w.waitForOutput("status", "fieldcam archive take-over")
 	f.requireUnchangedResults(t, keptCamera)
+	require.NoError(t, f.admin.Promote(t.Context()))
+	waitForAuditEvent(t, f.admin, client.AuditFilter{Action: "cluster.promote"})
 	w.requireFailure("archive take-over", "--yes")
 	w.runCommand("archive take-over --yes")
 	waitForAuditEvent(t, f.admin, client.AuditFilter{Action: "archive.take_over"})
 	w.waitForOutput("hold list", "27-1")
-	w.waitForOutput("retention list", "drones 2 1s")
+	w.waitForOutput("cluster changes", `Group "drones" had the shorter retention period`)
+	w.runCommand("retention set drones 1s --yes")
 	w.runCommand("retention confirm --yes")
 	f.requireUnchangedResults(t, keptCamera, heldCamera)
 }

@@ -109,6 +109,8 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 		require.Regexp(t, "stays.*disabled", w.runCommand("user list"))
 		require.NotContains(t, w.runCommand("user list"), "leaves")
 		w.waitForOutput("status --json", "deletion_paused")
+		w.requireFailure("retention confirm", "quarantine")
+		w.runCommand("cluster promote" + configFlag)
 		w.runCommand("retention confirm")
 		require.NotContains(t, w.runCommand("status --json"), "deletion_paused")
 	})

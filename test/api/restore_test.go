@@ -54,6 +54,7 @@ func TestLastDiskToReturnAfterARestoreWithdrawsEveryCredentialAgain(t *testing.T
 		require.NoError(t, f.Restart(index, localcluster.DiskKeep))
 	}
 	startNode(0, "restore control.backup")
+	runOnNode(0, "promote")
 	joinToken := runOnNode(0, "token")
 	assert.NotEqual(t, oldJoinToken, joinToken)
 	startNode(1, "join "+joinToken)
@@ -69,11 +70,12 @@ func TestLastDiskToReturnAfterARestoreWithdrawsEveryCredentialAgain(t *testing.T
 	startNode(2, "join "+joinToken)
 	w.waitForOutput("camera list --server "+f.Nodes()[2].BaseURL, "revoked")
 	w.runCommand("camera revoke 215") // This returns once the running epoch is sealed.
-	assert.Regexp(t, "215 +restricted +revoked", w.runCommand("camera list"))
+	assert.Regexp(t, "215 +patrol +revoked", w.runCommand("camera list"))
+	assert.Contains(t, w.runCommand("cluster changes"), `Camera "215" was in the group "restricted".`)
 	assert.Regexp(t, "demoted +viewer +patrol", w.runCommand("user list"))
 	for action, detail := range map[string]string{
 		"cluster.backup": "control.backup, encrypted", "cluster.rotate": "", "cluster.token": "", "cluster.restore": "control.backup",
-		"node.join": f.Nodes()[2].Name,
+		"cluster.promote": "", "node.join": f.Nodes()[2].Name,
 	} {
 		waitForAuditEvent(t, f.admin, client.AuditFilter{Action: action, Text: detail})
 	}

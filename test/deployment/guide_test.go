@@ -21,7 +21,7 @@ import (
 	"example.com/fieldcam/client"
 )
 
-// guide runs the commands of docs/deployment.md on the hosts that their prompts name.
+// guide runs the commands of docs/deployment.md and docs/restore.md on the hosts that their prompts name.
 type guide struct {
 	t        *testing.T
 	hosts    map[string]host
@@ -32,12 +32,16 @@ type guide struct {
 }
 
 func newGuide(t *testing.T) *guide {
-	text, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/deployment.md"))
-	require.NoError(t, err)
+	var text []byte
+	for _, page := range []string{"docs/deployment.md", "docs/restore.md"} {
+		content, err := os.ReadFile(filepath.Join(repositoryRoot, page))
+		require.NoError(t, err)
+		text = append(text, content...)
+	}
 	g := &guide{t: t, exchange: t.TempDir(), pending: map[string][][]string{}}
 	for section := range strings.SplitSeq(string(text), "\n## ") {
 		heading, _, _ := strings.Cut(section, "\n")
-		if lines := regexp.MustCompile(`(?m)^([a-z0-9,]+)# (.*)$`).FindAllStringSubmatch(section, -1); lines != nil {
+		if lines := regexp.MustCompile(`(?m)^ *([a-z0-9,]+)# (.*)$`).FindAllStringSubmatch(section, -1); lines != nil {
 			g.pending[heading] = lines
 		}
 	}
@@ -157,7 +161,7 @@ func checkRestore(g *guide, administrator *client.Client, feeds *liveFeeds) {
 	for _, name := range []string{"node2", "node3", "node4"} {
 		g.crashAndErase(name, "/var/lib/fieldcam/control")
 	}
-	g.followSection("Restore")
+	g.followSection("Procedure")
 	feeds.waitForFrames(t, 1)
 	frameCount := feeds.getFrameCounts()[camera]
 	feeds.waitForFrames(t, 180)

@@ -49,6 +49,7 @@ func TestRevocationOfAGatewayReturnsWithTheLastDiskAfterARestore(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(f.Nodes()[0].DiskDirectory), os.RemoveAll(f.Nodes()[1].DiskDirectory)))
 
 	startNode(0, "restore", backup)
+	runOnNode(0, "promote")
 	joinToken := runOnNode(0, "token")
 	startNode(1, "join", joinToken)
 	f.watchCamera(camera).waitForPicture(time.Now()) // The backup has the gateway, which returns by itself.

@@ -87,6 +87,8 @@ func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 			}
 			u.runCommand(u.current, "cluster", "restore", "control.backup", "--config", formatConfigName(0))
 			u.joinNodes(u.current)
+			u.runCommand(u.current, "cluster", "promote", "--config", formatConfigName(0))
+			assert.Contains(t, u.runCommand(u.current, "cluster", "changes"), "No change")
 			u.checkStoredState(stored)
 		})
 	}

@@ -7,6 +7,7 @@ import { requestJSON } from "../lib/request.js";
 import { CAMERA_COLUMNS } from "./cameras.js";
 import { createBadge, createErrorText, createHeading, createTable } from "./elements.js";
 import { trackFocus } from "./focus.js";
+import { loadRestoreSteps } from "./restore.js";
 
 /**
  * @typedef {{name: string, address: string, failure_domain?: string, failed_disk_count?: number}
@@ -22,7 +23,7 @@ import { trackFocus } from "./focus.js";
  * @typedef {object} Status
  * @property {string} version
  * @property {boolean} has_quorum
- * @property {{message: string}[]} alarms
+ * @property {{kind: string, message: string}[]} alarms
  * @property {string[]} [advice]
  * @property {NodeStatus[]} nodes
  * @property {Record<string, number>} camera_counts
@@ -50,10 +51,11 @@ export function createClusterPage({ signal }) {
   pollRepeatedly(async () => {
     /** @type {Status} */
     const status = await requestJSON("GET", "/status", undefined, signal);
+    const restoreSteps = await loadRestoreSteps(status.alarms, signal);
     if (signal.aborted) return;
     showPageAlarms(status.alarms);
     content.replaceChildren(
-      createFigures(status),
+      ...restoreSteps, createFigures(status),
       ...(status.advice ?? []).map((sentence) => createElement("p", { className: "muted" }, sentence)),
       ...createNodeSections(status.nodes),
       createElement("h2", {}, "Largest upload backlogs"), createTable(status.largest_backlogs, "No camera has reported a backlog.", CAMERA_COLUMNS),

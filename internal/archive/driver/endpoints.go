@@ -23,17 +23,16 @@ const readBackTimeout = 30 * time.Minute
 
 // archiveEndpoints are the queries that a subcluster answers from its part of the archive.
 type archiveEndpoints struct {
-	summary       archiveQuery[CoverageQuery, archive.Summary]
-	seek          archiveQuery[SeekRequest, store.SeekPoint]
-	inventory     archiveQuery[map[media.CameraID]media.SequenceSet, archive.Inventory]
-	all           archiveQuery[media.CameraID, store.CameraSummary]
-	fixes         archiveQuery[archivePositionQuery, archive.Positions]
-	confirm       archiveQuery[store.Inventory, store.Inventory]
-	changes       archiveQuery[archive.Cursor, archive.Changes]
-	cameras       archiveQuery[struct{}, []media.CameraID]
-	indexers      archiveQuery[[]media.CameraID, map[media.CameraID]control.SubclusterID]
-	readBack      peercall.Endpoint[archiveRequest[[]archive.Object], []bool]
-	installations peercall.SubclusterEndpoint[struct{}, installationReport]
+	summary   archiveQuery[CoverageQuery, archive.Summary]
+	seek      archiveQuery[SeekRequest, store.SeekPoint]
+	inventory archiveQuery[map[media.CameraID]media.SequenceSet, archive.Inventory]
+	all       archiveQuery[media.CameraID, store.CameraSummary]
+	fixes     archiveQuery[archivePositionQuery, archive.Positions]
+	confirm   archiveQuery[store.Inventory, store.Inventory]
+	changes   archiveQuery[archive.Cursor, archive.Changes]
+	cameras   archiveQuery[struct{}, []media.CameraID]
+	indexers  archiveQuery[[]media.CameraID, map[media.CameraID]control.SubclusterID]
+	readBack  peercall.Endpoint[archiveRequest[[]archive.Object], []bool]
 }
 
 type archiveRequest[Query any] struct {
@@ -94,9 +93,6 @@ func (d *Driver) registerArchiveEndpoints() archiveEndpoints {
 			func(_ context.Context, cameras []media.CameraID) (map[media.CameraID]control.SubclusterID, error) {
 				return d.archive.FindIndexers(cameras...)
 			}),
-		installations: peercall.RegisterSubclusterEndpoint(d.peers, "installations", peercall.DelegationTimeout, func(context.Context, struct{}) (installationReport, error) {
-			return d.config.GetComparison().reportInstallations(), nil
-		}),
 		readBack: registerArchiveEndpoint(d, "read-back", readBackTimeout, d.archive.VerifyObjects),
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/footage"
+	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -36,16 +36,11 @@ type Settings struct {
 	LocalRetention time.Duration
 	// MemoryBytes is archive.Uploader.MemoryBytes.
 	MemoryBytes int64
-	// CameraPrefix and the functions after it describe the control rows behind Config.FindCamera. They are required with a bucket.
+	// CameraPrefix is that of the control rows behind Config.FindCamera. It and the functions after it are required with a bucket.
 	CameraPrefix string
-	MergeCameras control.MergeFunc
+	MergePolicy  archive.MergeFunc
 	// NewPlaceholderOp returns the write of a row for a camera whose name and group are unknown.
 	NewPlaceholderOp func(camera media.CameraID, now media.Timestamp) control.Op
-	// MergeDrillCamera returns nil for a camera that is not to be added. knownBefore is that of archive.Policy.
-	MergeDrillCamera func(current, drill control.Entry, knownBefore, now media.Timestamp) ([]byte, error)
-	ReadOrigins      func() (Origins, error)
-	// IsDrill reports whether the cluster is a declared drill. It is required with a bucket.
-	IsDrill func() bool
 }
 
 func (d *Driver) getPollInterval() time.Duration {
@@ -75,17 +70,15 @@ func (d *Driver) Run(ctx context.Context) {
 	isStarted := func() bool { return d.GetRevision() != 0 }
 	// It does no harm if two nodes run the maintainer's tasks for a while.
 	isMaintainer := func() bool { return d.config.GetComparison().FindMaintainer() == d.self }
-	group.Go(func() {
-		// If this waited for the bucket, nodes that change one at a time during an outage would all be new at its end.
-		d.runTask(ctx, task{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return d.registerInstallations(ctx) }})
-	})
-	for _, task := range []task{
+	// A quarantined cluster runs only the first readingTaskCount tasks.
+	const readingTaskCount = 2
+	for index, task := range []task{
 		{"start the archive", pollInterval, true, d.mayStartArchive, func() error { return a.Start(ctx, d.retention.GetClusterTime()) }},
+		{"exchange holds and rules with the archive", pollInterval, true, func() bool { return isMaintainer() && d.isInLowestSubcluster() },
+			func() error { return d.ExchangePolicy(ctx) }},
 		// The errors of these two are those of a disk or an object, which have their own alarms.
 		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention, d.confirmArchived) }},
 		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, d.readBackObjects) }},
-		{"exchange holds and rules with the archive", pollInterval, true, func() bool { return isMaintainer() && d.isInLowestSubcluster() },
-			func() error { return d.ExchangePolicy(ctx) }},
 		{"delete expired objects", slowInterval, true, func() bool { return isMaintainer() && (d.retention.HasRules() || a.HasUnfinishedDeletions()) },
 			func() error { return a.DeleteExpired(ctx, d.retention.LoadConditionalPolicy) }},
 		{"sample archived objects", slowInterval, true, isMaintainer, func() error { return a.SampleObject(d.retention.GetClusterTime()) }},
@@ -95,7 +88,9 @@ func (d *Driver) Run(ctx context.Context) {
 		}, func() error { return a.Compare(ctx, d.retention.GetClusterTime(), d.readBackObjects) }},
 	} {
 		isDue := task.isDue
-		task.isDue = func() bool { return a.GetStatus().IsReadable && isDue() }
+		task.isDue = func() bool {
+			return a.GetStatus().IsReadable && (index < readingTaskCount || !a.IsQuarantined()) && isDue()
+		}
 		group.Go(func() { d.runTask(ctx, task) })
 	}
 }
@@ -145,40 +140,6 @@ func (d *Driver) isInLowestSubcluster() bool {
 	})
 }
 
-// installationReport describes the storage nodes of one subcluster.
-type installationReport struct {
-	Present map[control.NodeID]archive.Installation
-	// IsSettled is set if every reachable node has answered, and no other is expected back.
-	IsSettled bool
-}
-
-func (c *Comparison) reportInstallations() installationReport {
-	report := installationReport{map[control.NodeID]archive.Installation{}, c.IsSettled}
-	for node, archived := range c.Reports {
-		report.Present[node] = archived.NodeInstallation
-	}
-	return report
-}
-
-// registerInstallations judges a new node beside the nodes of all subclusters, since any original shows that the cluster is no clone.
-func (d *Driver) registerInstallations(ctx context.Context) error {
-	if d.archive.HasInstallations(d.config.GetComparison().reportInstallations().Present) {
-		return nil
-	}
-	reports, errs := d.endpoints.installations.CallAll(ctx, d.peers.ListSubclusters(), struct{}{})
-	present, isSettled := map[control.NodeID]archive.Installation{}, true
-	for _, report := range reports {
-		maps.Copy(present, report.Present)
-		isSettled = isSettled && report.IsSettled
-	}
-	for subcluster := range errs {
-		isSettled = isSettled && d.peers.IsSubclusterDown(subcluster)
-	}
-	// The view of a moved node that started long before the others would otherwise decide as soon as they give it a quorum.
-	hasMajority := 2*len(present) > len(control.FilterNodes(d.nodes.List(), func(node control.NodeInfo) bool { return !node.VoterOnly }))
-	return d.archive.RegisterInstallations(ctx, present, hasMajority && isSettled)
-}
-
 // CompareArchive makes the daily comparison of the archive with its index due now.
 func (d *Driver) CompareArchive(ctx context.Context) error {
 	return d.administerArchive("compare", func() error { return d.archive.RequestComparison(ctx) })
@@ -187,11 +148,8 @@ func (d *Driver) CompareArchive(ctx context.Context) error {
 // TakeOverArchive records an administrator's statement that the clusters from which this one was restored are gone. It
 // merges their holds and rules. Their objects then expire, and replace local copies, like this cluster's own.
 func (d *Driver) TakeOverArchive(ctx context.Context) error {
-	if d.archive.HasBucket() && d.config.Settings.IsDrill() {
-		return fmt.Errorf("%w: a drill cannot take over the archive; if the cluster is gone, restore again without --drill", footage.ErrInvalidArgument)
-	}
 	return d.administerArchive("take over", func() error {
-		if err := d.archive.MergePolicies(ctx, true, d.mergePolicy); err != nil {
+		if err := d.archive.MergePolicies(ctx, true, d.config.Settings.MergePolicy); err != nil {
 			return err
 		}
 		return d.addPlaceholderCameras(ctx)
@@ -199,6 +157,9 @@ func (d *Driver) TakeOverArchive(ctx context.Context) error {
 }
 
 func (d *Driver) administerArchive(verb string, run func() error) error {
+	if d.archive.IsQuarantined() {
+		return fmt.Errorf("%s the archive: %w: %w", verb, footage.ErrInvalidArgument, restore.ErrQuarantined)
+	}
 	if !d.archive.HasBucket() {
 		if d.GetRevision() == 0 {
 			return fmt.Errorf("%s the archive: %w: %w", verb, footage.ErrInvalidArgument, archive.ErrNoBucket)

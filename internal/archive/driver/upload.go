@@ -65,6 +65,9 @@ func (d *Driver) runUploads(ctx context.Context) {
 	var selectsSingleCopies bool
 	uploader.IsPreempted = func() bool { return d.config.GetComparison().CountLostNodes(lostNodeCount) > lostNodeCount }
 	for pause := d.getPollInterval(); wait.Sleep(ctx, pause) == nil; {
+		if d.archive.IsQuarantined() {
+			continue
+		}
 		d.upload.CompareAndSwap(nil, &uploadState{since: time.Now()})
 		var hasUploaded bool
 		var err error

@@ -34,7 +34,7 @@ func WithOutbox(ctx context.Context, buildOps OutboxFunc) context.Context {
 	return context.WithValue(ctx, outboxKey{}, buildOps)
 }
 
-// CommitInContext implements the preconditions and the outbox of ctx for a Store whose plain commit is commit.
+// CommitInContext implements the preconditions and the outbox of ctx, and the change markers, for a Store whose plain commit is commit.
 func CommitInContext(ctx context.Context, store Store, ops []Op, commit func(context.Context, []Op) (Revision, error)) (Revision, error) {
 	if buildOps, _ := ctx.Value(outboxKey{}).(OutboxFunc); buildOps != nil {
 		added, err := buildOps(ctx, ops)
@@ -43,6 +43,7 @@ func CommitInContext(ctx context.Context, store Store, ops []Op, commit func(con
 		}
 		ops = slices.Concat(ops, added)
 	}
+	ops = AddChangeMarkers(ops)
 	preconditions, _ := ctx.Value(preconditionsKey{}).([]precondition)
 	if len(preconditions) == 0 {
 		return commit(ctx, ops)

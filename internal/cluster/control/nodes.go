@@ -53,8 +53,11 @@ type NodeInfo struct {
 // IsServing reports whether the node takes cameras and recordings.
 func (n NodeInfo) IsServing() bool { return !n.VoterOnly && !n.Draining }
 
+// ClusterRecordKey is the key of the row with the cluster's secrets.
+const ClusterRecordKey = "cluster/record"
+
 // NodeSchema is the schema of the node table.
-var NodeSchema = Schema[NodeInfo]{Prefix: "cluster/nodes/", Version: 1}
+var NodeSchema = Schema[NodeInfo]{Prefix: "cluster/nodes/", Version: 1, Tracking: TrackDeletions}
 
 // NodeTable caches the node table. Reads take no lock.
 type NodeTable struct {

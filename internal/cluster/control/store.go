@@ -61,6 +61,8 @@ type Op struct {
 	// Conditional requires the key's Entry.Revision to equal ExpectedRevision.
 	Conditional      bool
 	ExpectedRevision Revision
+	// IsTracked makes Store.Commit add a change marker for Key. See Tracking.
+	IsTracked bool
 }
 
 // Put returns an unconditional write of key.

@@ -18,6 +18,8 @@ type Schema[T any] struct {
 	Prefix string
 	// Version is the format version of T.
 	Version int
+	// Tracking selects the writes that get a change marker.
+	Tracking Tracking
 }
 
 // Row is one decoded entry. Slices and maps in a cached Value are shared and must not be modified.
@@ -36,11 +38,13 @@ func (s Schema[T]) Key(name string) string { return s.Prefix + name }
 
 // PutOp returns an unconditional write of a row. Add a condition with Op.IfRevision.
 func (s Schema[T]) PutOp(name string, value T) Op {
-	return Put(s.Key(name), Codec[T]{Version: s.Version}.Encode(value))
+	return Op{Action: ActionPut, Key: s.Key(name), Value: Codec[T]{Version: s.Version}.Encode(value), IsTracked: s.Tracking == TrackWrites}
 }
 
 // DeleteOp returns an unconditional deletion of a row.
-func (s Schema[T]) DeleteOp(name string) Op { return Delete(s.Key(name)) }
+func (s Schema[T]) DeleteOp(name string) Op {
+	return Op{Action: ActionDelete, Key: s.Key(name), IsTracked: s.Tracking != 0}
+}
 
 // DecodeEntry converts an entry, which need not exist, to a row.
 func (s Schema[T]) DecodeEntry(entry Entry) (Row[T], error) {

@@ -12,15 +12,7 @@ import (
 	"path/filepath"
 
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/media"
 )
-
-// Copy is the control state in a data directory.
-type Copy struct {
-	control.Update
-	// InUseAt is the writer's last sign of a quorum. It is zero if that is unknown, and in copies of earlier releases.
-	InUseAt media.Timestamp
-}
 
 // CopyCodec reads and writes the copy of the control state in a data directory. The file is encrypted
 // with AES-GCM under a secret of the cluster, so a disk of recordings gives up no password hash.
@@ -45,6 +37,12 @@ func NewCopyCodec(secret []byte) (CopyCodec, error) {
 	return CopyCodec{aead: aead, fileName: fmt.Sprintf("control-copy-%x", material[keySize:])}, err
 }
 
+// ForQuarantine returns the codec of a second file, in which a quarantined cluster keeps its copy.
+func (c CopyCodec) ForQuarantine() CopyCodec {
+	c.fileName = "quarantined-" + c.fileName
+	return c
+}
+
 // CopyWriter keeps the copy in one data directory current. It is safe for concurrent use.
 type CopyWriter struct{ journal journalWriter }
 
@@ -55,25 +53,25 @@ func (c CopyCodec) NewWriter(dataDirectory string) *CopyWriter {
 
 // Save writes the result of load, which returns the changes since its last call, or else all entries and true. It must
 // return all entries if needsAll is set. An error of load leaves the file unchanged.
-func (w *CopyWriter) Save(load func(needsAll bool) (Copy, bool, error)) error {
+func (w *CopyWriter) Save(load func(needsAll bool) (control.Update, bool, error)) error {
 	if err := os.MkdirAll(filepath.Dir(w.journal.path), 0o700); err != nil {
 		return err
 	}
 	return w.journal.save(func(needsAll bool) (journalRecord, bool, error) {
 		loaded, isComplete, err := load(needsAll)
-		return journalRecord{State: State{Snapshot: loaded.Update}, InUseAt: loaded.InUseAt}, isComplete, err
+		return journalRecord{State: State{Snapshot: loaded}}, isComplete, err
 	})
 }
 
 // Read returns the copy in dataDirectory.
-func (c CopyCodec) Read(dataDirectory string) (snapshot Copy, err error) {
+func (c CopyCodec) Read(dataDirectory string) (snapshot control.Update, err error) {
 	content, err := os.ReadFile(filepath.Join(dataDirectory, c.fileName))
 	if err != nil {
 		return snapshot, err
 	}
 	if records, isJournal := bytes.CutPrefix(content, []byte(journalHeader)); isJournal {
 		record, err := decodeJournal(records, c.aead)
-		return Copy{record.State.Snapshot, record.InUseAt}, err
+		return record.State.Snapshot, err
 	}
 	// Earlier releases wrote one encrypted snapshot.
 	data, err := c.aead.Open(nil, nil, content, nil)
@@ -84,7 +82,7 @@ func (c CopyCodec) Read(dataDirectory string) (snapshot Copy, err error) {
 	return snapshot, err
 }
 
-// Remove deletes the copy in dataDirectory.
+// Remove deletes the copy in dataDirectory, if any.
 func (c CopyCodec) Remove(dataDirectory string) error {
-	return errors.Join(os.Remove(filepath.Join(dataDirectory, c.fileName)), syncDirectory(dataDirectory))
+	return errors.Join(os.RemoveAll(filepath.Join(dataDirectory, c.fileName)), syncDirectory(dataDirectory))
 }

@@ -17,7 +17,6 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/rpc"
-	"example.com/fieldcam/internal/media"
 )
 
 // A journal holds a snapshot and then groups of changes. Each of them is a series of records, of which all but the last
@@ -38,7 +37,6 @@ const (
 // journalRecord repeats the fields that are not entries. Those of the last complete group count.
 type journalRecord struct {
 	State   State
-	InUseAt media.Timestamp
 	HasMore bool
 }
 

@@ -111,9 +111,12 @@ func TestDamagedJournalGivesAnErrorOrAWholeEarlierState(t *testing.T) {
 func TestCopyOfAnEarlierReleaseIsReadAndReplacedByAnEncryptedJournal(t *testing.T) {
 	codec, err := NewCopyCodec([]byte("secret"))
 	require.NoError(t, err)
-	dataDirectory, saved := t.TempDir(), Copy{Update: testState.Snapshot, InUseAt: 7}
+	dataDirectory, saved := t.TempDir(), testState.Snapshot
 	path := filepath.Join(dataDirectory, codec.fileName)
-	data, err := encodeFile(saved)
+	data, err := encodeFile(struct {
+		control.Update
+		InUseAt int64
+	}{saved, 7})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, codec.aead.Seal(nil, nil, data, nil), 0o600))
 	writer := codec.NewWriter(dataDirectory)
@@ -121,8 +124,8 @@ func TestCopyOfAnEarlierReleaseIsReadAndReplacedByAnEncryptedJournal(t *testing.
 		read, err := codec.Read(dataDirectory)
 		require.NoError(t, err)
 		require.Equal(t, saved, read)
-		saved.InUseAt++
-		require.NoError(t, writer.Save(func(needsAll bool) (Copy, bool, error) { return saved, needsAll, nil }))
+		saved.Revision++
+		require.NoError(t, writer.Save(func(needsAll bool) (control.Update, bool, error) { return saved, needsAll, nil }))
 	}
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -19,10 +19,6 @@ const (
 
 // Fork is the state that a node reached alone from an old disk image.
 type Fork struct {
-	// ID is random.
-	ID string
-	// Base is the revision after which Snapshot has changes that the cluster lacks.
-	Base     control.Revision
 	Snapshot control.Update
 }
 

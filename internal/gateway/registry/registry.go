@@ -37,7 +37,7 @@ const (
 )
 
 var (
-	schema      = control.Schema[Gateway]{Prefix: KeyPrefix, Version: 1}
+	schema      = control.Schema[Gateway]{Prefix: KeyPrefix, Version: 1, Tracking: control.TrackWrites}
 	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
 	errUnknownGateway = apierror.Errorf(apierror.Unauthenticated, "the gateway is unknown or was revoked")

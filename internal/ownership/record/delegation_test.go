@@ -119,7 +119,7 @@ func TestRotationAndRestoreEndTheDelegation(t *testing.T) {
 func TestMergeAfterARestoreKeepsTheSpoolOfThePresentHolder(t *testing.T) {
 	present := New(1, secretDigest)
 	applyFencingEdit(t, present, newGatewayClaim(2).NewEdit(0))
-	merged := resolveConflict(present, newHeldRecord(t))
+	merged := mergeRecords(t, present, newHeldRecord(t))
 	require.EqualValues(t, 2, merged.EnrolledSpool)
 	require.EqualValues(t, math.MaxInt64, merged.GetSharedKeyEnd())
 }

@@ -38,9 +38,9 @@ func RevokeAfterResume(now media.Timestamp, resumeRevision control.Revision) Edi
 		}
 		r.KeyRevision = max(r.Revision, resumeRevision)
 		if !r.Revoked {
-			r.Revoked, r.RevokedAt = true, now
 			r.clearMembers()
 		}
+		r.addRevocation(now)
 		return true, nil
 	}
 }
@@ -60,10 +60,11 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 			}
 			return false, nil
 		}
+		now := max(now, 1+slices.Max(append(r.listRevocationTimes(), r.RotatedAt)))
 		if r.Revoked {
 			r.addWithheld(media.TimeRange{Start: r.RevokedAt, End: now})
 		}
-		r.PublicKey, r.Revoked, r.RevokedAt, r.RotatedAt = publicKey, false, 0, now
+		r.PublicKey, r.Revoked, r.RevokedAt, r.RevokedAgainAt, r.RotatedAt = publicKey, false, 0, nil, now
 		r.KeyGeneration++
 		r.KeyRevision = r.Revision
 		r.SharedKeyRotatedAt = min(r.GetSharedKeyEnd(), now)
@@ -96,10 +97,7 @@ func ApproveWithheld(r *Record) (bool, error) {
 	if len(r.Withheld) == 0 {
 		return false, nil
 	}
-	for _, withheld := range r.Withheld {
-		r.ApprovedUntil = max(r.ApprovedUntil, withheld.End)
-	}
-	r.Withheld = nil
+	r.Approved, r.Withheld = append(r.Approved, r.Withheld...), nil
 	r.Renew()
 	return true, nil
 }
@@ -130,6 +128,18 @@ func (r *Record) AddSpool(spool media.SpoolID) {
 		r.ProvisionalSpools = append(r.ProvisionalSpools, spool)
 		r.ProvisionalSpools = r.ProvisionalSpools[max(0, len(r.ProvisionalSpools)-MaxProvisionalSpools):]
 	}
+}
+
+func (r *Record) listRevocationTimes() []media.Timestamp {
+	if !r.Revoked {
+		return nil
+	}
+	return append(slices.Clone(r.RevokedAgainAt), r.RevokedAt)
+}
+
+func (r *Record) addRevocation(at media.Timestamp) {
+	times := slices.Compact(slices.Sorted(slices.Values(append(r.listRevocationTimes(), at))))
+	r.Revoked, r.RevokedAt, r.RevokedAgainAt = true, times[0], append([]media.Timestamp(nil), times[1:]...)
 }
 
 // clearMembers starts an epoch that no process serves.

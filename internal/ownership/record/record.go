@@ -35,13 +35,17 @@ type Record struct {
 	// Revoked refuses PublicKey. The revocation is pending while HasUnendedConfigurations reports true.
 	Revoked   bool            `json:"revoked,omitempty"`
 	RevokedAt media.Timestamp `json:"revoked_at,omitzero"`
-	// RotatedAt is the cluster time of the last RotateKey, or zero if it is unknown.
+	// RevokedAgainAt has the times at which the revocation was repeated, in order. Each also applies to a key that a restore has yet to merge.
+	RevokedAgainAt []media.Timestamp `json:"revoked_again_at,omitempty"`
+	// RotatedAt is the cluster time of the last RotateKey, or zero if it is unknown. It follows every earlier rotation and revocation.
 	RotatedAt media.Timestamp `json:"rotated_at,omitzero"`
 	// Withheld lists the capture times between a revocation and the next key. Frames from these
 	// times stay on the camera until a supervisor approves them.
 	Withheld []media.TimeRange `json:"withheld,omitempty"`
-	// ApprovedUntil is the end of the latest approved range. It carries the approval through the merge after a rollback.
-	ApprovedUntil media.Timestamp `json:"approved_until,omitzero"`
+	// Approved lists the ranges that a supervisor has approved, so that a merge does not withhold them again. Earlier releases stored
+	// only ApprovedUntil, the end of the last one.
+	Approved      []media.TimeRange `json:"approved,omitempty"`
+	ApprovedUntil media.Timestamp   `json:"approved_until,omitzero"`
 
 	// EnrolledSpool is the first spool that used the key, or the one that an operator approved.
 	EnrolledSpool media.SpoolID `json:"enrolled_spool,omitempty"`
@@ -75,6 +79,8 @@ func (r *Record) Clone() *Record {
 	clone.Previous = slices.Clone(r.Previous)
 	clone.Unsealed = slices.Clone(r.Unsealed)
 	clone.Withheld = slices.Clone(r.Withheld)
+	clone.RevokedAgainAt = slices.Clone(r.RevokedAgainAt)
+	clone.Approved = slices.Clone(r.Approved)
 	clone.ProvisionalSpools = slices.Clone(r.ProvisionalSpools)
 	return &clone
 }

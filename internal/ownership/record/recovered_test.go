@@ -16,9 +16,6 @@ func TestRecoveredRecordSkipsTheEpochsOfTheLostRecord(t *testing.T) {
 }
 
 func TestReturningDiskUndoesNoRotationOrRevocationOfARecoveredRecord(t *testing.T) {
-	encodeRecord := func(r *Record) control.Entry {
-		return control.Entry{Key: FormatKey(1), Value: NewSwapOp(r).Value, Revision: r.Revision + 1}
-	}
 	for _, edit := range []Edit{RotateKey(20, wire.PublicKey{2}), Revoke(20)} {
 		for generation := range uint32(5) {
 			lost := &Record{Revision: 70, Configuration: Configuration{Epoch: 90_000}, PublicKey: wire.PublicKey{1}, KeyGeneration: generation + 1, EnrolledSpool: 1}
@@ -26,11 +23,8 @@ func TestReturningDiskUndoesNoRotationOrRevocationOfARecoveredRecord(t *testing.
 			recovered.Revision = 1<<control.LineageShift + 5
 			_, err := edit(recovered)
 			require.NoError(t, err)
-			value, err := MergeSurviving(encodeRecord(recovered), encodeRecord(lost), true)
-			require.NoError(t, err)
-			merged, err := Decode(control.Entry{Key: FormatKey(1), Value: value, Revision: 1})
-			require.NoError(t, err)
-			require.Equal(t, recovered.PublicKey, merged.PublicKey)
+			merged := mergeRecords(t, recovered, lost)
+			require.True(t, merged.Revoked || merged.PublicKey == recovered.PublicKey)
 			require.Equal(t, recovered.Revoked, merged.Revoked)
 			require.Greater(t, merged.Epoch, lost.Epoch)
 		}

@@ -83,8 +83,7 @@ func AdvanceForRollback(entry control.Entry, age time.Duration) (control.Entry, 
 }
 
 // NewRecovered returns the replacement of a record that no backup has. As in a restore, it skips the epochs that a camera of the
-// given age can have used, counted from highestStored. It has the second KeyGeneration, because a merge takes two different
-// first keys for those of two cameras.
+// given age can have used, counted from highestStored. It has the second KeyGeneration, because the first key is lost.
 func NewRecovered(camera media.CameraID, publicKey wire.PublicKey, highestStored media.Epoch, age time.Duration) *Record {
 	recovered := &Record{Camera: camera, Configuration: Configuration{Epoch: highestStored}, PublicKey: publicKey, KeyGeneration: 2}
 	recovered.IsUnplaced = true

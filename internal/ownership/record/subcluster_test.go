@@ -63,13 +63,8 @@ func TestFootageIsUnknownFromARestoreUntilItIsCompleted(t *testing.T) {
 func TestMergesListTheFootageOfBothRecordsAndKeepTheEpoch(t *testing.T) {
 	const epoch = 50_000
 	current, other := newMovedEntry(epoch, 1), newMovedEntry(7, 0, 2)
-	for name, merge := range map[string]func() ([]byte, error){
-		"surviving": func() ([]byte, error) { return MergeSurviving(current, other, false) },
-		"conflict":  func() ([]byte, error) { return MergeSurviving(current, other, true) },
-		"abandoned": func() ([]byte, error) { return MergeAbandoned(current, other) },
-		"rollback":  func() ([]byte, error) { return AdoptLostEdits(current, other, 1) },
-	} {
-		value, err := merge()
+	for name, context := range map[string]control.MergeContext{"promoted": {}, "quarantined": {IsQuarantined: true}} {
+		value, _, err := Merge(current, other, context)
 		require.NoError(t, err, name)
 		merged := decodeValue(t, value)
 		assert.Equal(t, Subclusters{Subcluster: 1, FormerSubclusters: subclusterList{0, 2}}, merged.Subclusters, name)

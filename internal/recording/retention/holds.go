@@ -31,7 +31,7 @@ const (
 const MaxIntactRanges = 20_000
 
 // HoldSchema has the legal holds, by ID.
-var HoldSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
+var HoldSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1, Tracking: control.TrackDeletions}
 
 // LastHoldSchema has one row, which changes with every new hold, so that a commit can require that there is none.
 var LastHoldSchema = control.Schema[string]{Prefix: LastHoldKey, Version: 1}

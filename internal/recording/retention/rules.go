@@ -12,7 +12,7 @@ import (
 )
 
 // RuleSchema has the retention rules, by group.
-var RuleSchema = control.Schema[Rule]{Prefix: "recording/retention/", Version: 1}
+var RuleSchema = control.Schema[Rule]{Prefix: "recording/retention/", Version: 1, Tracking: control.TrackWrites}
 
 // SetRetention sets the rule of a camera group. A zero Period removes it, which keeps footage for ever. The
 // result is that of commitChange.

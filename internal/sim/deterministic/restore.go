@@ -56,10 +56,9 @@ func (c *camera) restoreRecord(restored, surviving control.Entry) {
 		return
 	}
 	c.checkCommit(c.getRecord())
-	restoredRevision := c.getRecord().Revision
 	s.scheduleAfter(s.drawDuration(0, maxMergeDelay), func() {
 		previous, current := c.getRecord(), c.getRecordEntry()
-		merged, err := record.MergeSurviving(current, surviving, current.Revision != restoredRevision)
+		merged, _, err := record.Merge(current, surviving, control.MergeContext{IsEarlier: true})
 		if s.requireSuccess(err) && !slices.Equal(merged, current.Value) && s.control.putRecord(current.Key, merged) != nil {
 			s.writeTrace("the surviving record of camera %d is merged", c.id)
 			s.checkRecordChange(previous, c.getRecord())

@@ -1,0 +1,23 @@
+package health
+
+import (
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
+)
+
+// isQuarantined also explains why every node reports a full disk in its heartbeats.
+func (m *Monitor) isQuarantined() bool {
+	return m.config.IsQuarantined != nil && m.config.IsQuarantined()
+}
+
+func (m *Monitor) addRestoreSteps(alarms *alarmList, role auth.Role) {
+	alarms.add(m.isQuarantined(), client.AlarmQuarantine, "This restored cluster is in quarantine: no video is saved, and cameras keep "+
+		`their footage until their spools are full. Unless it is a drill, an administrator must run "fieldcam cluster promote".`)
+	if role == auth.RoleAdministrator && m.config.ListUnappliedChanges != nil {
+		count := len(m.config.ListUnappliedChanges())
+		alarms.add(count > 0, client.AlarmUnappliedChanges, `The restore has not applied %s made after the backup. Run "fieldcam cluster changes".`,
+			english.Plural(count, "change", ""))
+	}
+}

@@ -1,0 +1,53 @@
+package restore
+
+import (
+	"context"
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// unappliedChange is a change of another history that a merge has left to the administrator. A dismissed one keeps its row, so
+// that the next disk does not list it again.
+type unappliedChange struct {
+	Description string `json:"description,omitempty"`
+}
+
+var unappliedSchema = control.Schema[unappliedChange]{Prefix: "restore/unapplied/", Version: 1}
+
+func newUnappliedOp(description string) control.Op {
+	return unappliedSchema.PutOp(hashText(description), unappliedChange{description}).IfRevision(0)
+}
+
+// UnappliedChanges caches the changes that merges have listed.
+type UnappliedChanges struct {
+	*control.Table[unappliedChange]
+	store control.Store
+}
+
+// NewUnappliedChanges follows store until Close.
+func NewUnappliedChanges(store control.Store) UnappliedChanges {
+	return UnappliedChanges{control.NewTable(control.TableConfig[unappliedChange]{Store: store, Schema: unappliedSchema}), store}
+}
+
+// ListDescriptions returns the changes that are not dismissed, sorted.
+func (u UnappliedChanges) ListDescriptions() []string {
+	descriptions := []string{}
+	for _, row := range u.Rows() {
+		if row.Value.Description != "" {
+			descriptions = append(descriptions, row.Value.Description)
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
+}
+
+// Dismiss removes all changes from the list, and returns their number.
+func (u UnappliedChanges) Dismiss(ctx context.Context) (int, error) {
+	var ops []control.Op
+	for _, description := range u.ListDescriptions() {
+		ops = append(ops, unappliedSchema.PutOp(hashText(description), unappliedChange{}))
+	}
+	_, err := u.store.CommitEach(ctx, ops)
+	return len(ops), err
+}
