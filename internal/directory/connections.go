@@ -19,7 +19,9 @@ const (
 	outageDelay = 10 * time.Second
 	// outageLifetime is how long after its last contact a camera counts.
 	outageLifetime = 15 * time.Minute
-	outageInterval = time.Second
+	// The search for outages repeats after outageInterval, and as long again for each camerasPerInterval that it covers.
+	outageInterval     = time.Second
+	camerasPerInterval = 10_000
 )
 
 // unknownState is that of a new row, whose first summary is therefore a change.
@@ -83,7 +85,7 @@ func (s *rowSet) updateOutages(hasQuorum bool, localNow time.Time, now media.Tim
 			c.offlineAt[camera] = localNow
 		}
 	}
-	if localNow.Sub(c.checkedAt) >= outageInterval {
+	if localNow.Sub(c.checkedAt) >= outageInterval*time.Duration(1+len(c.offlineAt)/camerasPerInterval) {
 		c.outages, c.checkedAt = s.findOutages(localNow, now), localNow
 	}
 }

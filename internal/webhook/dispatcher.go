@@ -134,7 +134,7 @@ func (d *dispatcher) listRunningIndexNodes() []mesh.NodeID {
 	})
 }
 
-// detectEvents runs on every index node, so that the delays have passed when another takes over. Only the first publishes.
+// detectEvents runs on every index node, so that the delays have passed when another takes over. Only one publishes.
 func (d *dispatcher) detectEvents(now clock) {
 	config := &d.service.config
 	events := d.alarms.listEvents(d.outbox, config.AlarmKinds, config.ListAlarms(), now)
@@ -152,9 +152,21 @@ func (d *dispatcher) detectEvents(now clock) {
 	} else {
 		d.cameras.restartTimers()
 	}
-	if running := d.listRunningIndexNodes(); len(running) > 0 && running[0] == d.outbox.self {
+	if d.isReporter() {
 		d.service.publishEvents(events)
 	}
+}
+
+// isReporter reports whether this node is the first running index node, among those with a quorum if there is any.
+func (d *dispatcher) isReporter() bool {
+	config, running := &d.service.config, d.listRunningIndexNodes()
+	hasQuorum := func(node mesh.NodeID) bool {
+		if node == d.outbox.self {
+			return config.HasQuorum()
+		}
+		return !config.Index.GetMesh().GetNodeState(node).Health.LacksQuorum
+	}
+	return len(running) > 0 && running[max(slices.IndexFunc(running, hasQuorum), 0)] == d.outbox.self
 }
 
 func (s *Service) publishEvents(events []*event) {

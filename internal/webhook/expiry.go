@@ -87,9 +87,9 @@ func (o *outbox) prune(now clock, maxEntries int, isRegistered func(media.Camera
 			o.deleteOldest(about, now, &result)
 		}
 	}
-	// A receipt can arrive before its event, and a row of the registry later than its receipts and reports.
+	// This finds the receipts of an event that is kept as a state, and those whose event or webhook this node lacks.
 	for receipt, eventTime := range o.receipts {
-		if (o.events[receipt.Event] == nil || o.receivers[receipt.Endpoint] == nil) && now.cluster.Sub(eventTime) > deliveredLifetime+retryPeriod {
+		if now.cluster.Sub(eventTime) > deliveredLifetime+retryPeriod {
 			delete(o.receipts, receipt)
 			result.deleted = append(result.deleted, receipt)
 		}

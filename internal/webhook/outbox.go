@@ -70,7 +70,8 @@ func (o *outbox) setEndpoints(endpoints []*endpoint, now clock) {
 }
 
 func (o *outbox) addIfPending(r *receiver, e *event, now clock) {
-	if _, isDelivered := o.receipts[key{Event: e.ID, Endpoint: r.endpoint.ID}]; !isDelivered && r.endpoint.isReceiverOf(e) && !hasExpired(e.Time, now.cluster) {
+	if _, isDelivered := o.receipts[key{Event: e.ID, Endpoint: r.endpoint.ID}]; !isDelivered &&
+		r.endpoint.isReceiverOf(e, now.cluster) && !hasExpired(e.Time, now.cluster) {
 		r.lanes[e.Subject.getLane()].addEvent(e, now.local)
 	}
 }

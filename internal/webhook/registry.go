@@ -28,6 +28,8 @@ const (
 	// MaxCount is the largest number of webhooks.
 	MaxCount      = 32
 	maxGroupCount = 1000
+	// maxClockError is far above the difference between the cluster times of two nodes.
+	maxClockError = 2 * time.Second
 	// secretOverlap is how long after a rotation messages also carry the signature of the previous secret.
 	secretOverlap = 24 * time.Hour
 )
@@ -52,9 +54,17 @@ type endpoint struct {
 	RotatedAt    media.Timestamp `json:"rotated_at,omitzero"`
 }
 
+// getStart returns the time of the first event that e gets. If cluster time has stepped back since its creation, it gets what is new.
+func (e *endpoint) getStart(now media.Timestamp) media.Timestamp {
+	if e.CreatedAt.Sub(now) > maxClockError {
+		return now.Add(-time.Minute)
+	}
+	return e.CreatedAt
+}
+
 // isReceiverOf reports whether e must get the event.
-func (e *endpoint) isReceiverOf(candidate *event) bool {
-	return candidate.Time >= e.CreatedAt && slices.Contains(e.Events, candidate.Type) &&
+func (e *endpoint) isReceiverOf(candidate *event, now media.Timestamp) bool {
+	return candidate.Time >= e.getStart(now) && slices.Contains(e.Events, candidate.Type) &&
 		(candidate.Group == "" || auth.Grant{Groups: e.Groups}.CoversGroup(candidate.Group))
 }
 

@@ -55,6 +55,8 @@ type Config struct {
 	AlarmKinds []client.AlarmKind
 	// IsSuspended reports whether this cluster must send nothing, because it may be a copy of one that runs.
 	IsSuspended func() bool
+	// HasQuorum is the opposite of the Health.LacksQuorum that this node reports.
+	HasQuorum func() bool
 	// Secret is the same on every node. The signing keys are derived from it.
 	Secret []byte
 	// Now returns the cluster time.
@@ -164,7 +166,7 @@ func (s *Service) isActive() bool {
 func (s *Service) findStart(now media.Timestamp) media.Timestamp {
 	start := now
 	for _, row := range s.endpoints.Rows() {
-		start = min(start, row.Value.CreatedAt)
+		start = min(start, row.Value.getStart(now))
 	}
 	return max(start, now.Add(-retryPeriod))
 }

@@ -46,6 +46,7 @@ func TestWebhooksReportAlertsAndCamerasOfTheirGroups(t *testing.T) {
 	raiseAlert(t, f.admin, keys[0].ID, "before the webhook")
 	all := f.addWebhook(t, client.NewWebhook{Name: "dispatch"})
 	fire := f.addWebhook(t, client.NewWebhook{Name: "fire", Groups: []string{"Fire"}, Events: []client.WebhookEventType{client.WebhookAlertRaised}})
+	f.addWebhook(t, client.NewWebhook{Name: "broken"}).SetStatus(500)
 	spool := t.TempDir()
 	stopAgent := startAgent(t, keys[0].StreamKey, spool)
 	f.waitForFootage(t, keys[0].ID)
@@ -72,6 +73,7 @@ func TestWebhooksReportAlertsAndCamerasOfTheirGroups(t *testing.T) {
 	assert.GreaterOrEqual(t, offline.Timestamp.Sub(offline.Data.LastContact), 20*time.Second)
 	startAgent(t, keys[0].StreamKey, spool)
 	all.WaitForMessage(client.WebhookCameraOnline, nil)
+	assert.Contains(t, all.WaitForMessage(client.WebhookAlarmRaised, hasKind(client.AlarmWebhookFailing)).Data.Alarm.Message, ": broken.")
 
 	assert.Equal(t, []client.WebhookEventType{client.WebhookAlertRaised, client.WebhookTest}, fire.ListTypes(""))
 	assert.Equal(t, []client.WebhookEventType{client.WebhookAlertRaised, client.WebhookAlertAcknowledged, client.WebhookAlertRaised}, all.ListTypes("alert."))
@@ -120,4 +122,33 @@ func TestWebhookEventsSurviveTheLossOfNodesAndARestartOfAll(t *testing.T) {
 	assert.Len(t, slices.DeleteFunc(receiver.ListMessages(), func(message webhooktest.Message) bool {
 		return message.Type != client.WebhookAlertRaised || message.Data.Alert.Text != "first"
 	}), 1, "a delivered message was repeated")
+}
+
+func TestWebhookAndExternalIDCommands(t *testing.T) {
+	t.Parallel()
+	f, receiver := newFixture(t, localcluster.Options{}), webhooktest.NewReceiver(t)
+	w := f.newWorkstation(t)
+	w.writeFile("receiver.pem", receiver.CACertificate)
+	w.writeFile("fleet.csv", "name,external id\n214,CAD-214\n215,CAD-215\n")
+	w.runCommand("camera add 214 --external-id old")
+	w.requireFailure("camera add 215 --external-id old", `external_id "old" is already in use`)
+	assert.Contains(t, strings.Join(strings.Fields(w.runCommand("camera import fleet.csv")), " "), "Given a new external ID: 1")
+	w.waitForOutput("camera list --search cad-215", "external ID CAD-215")
+	w.requireFailure("camera show external:old", `has the external ID "old"`)
+
+	receiver.SetSecret(strings.TrimSpace(w.runCommand("webhook add dispatch --events alert.raised " + receiver.URL)))
+	w.requireFailure("webhook add Dispatch "+receiver.URL, "already exists")
+	w.requireFailure("webhook test dispatch", "certificate")
+	w.runCommand("event alert external:CAD-215 help")
+	w.waitForOutput("webhook list", "retrying 1 0 0")
+	w.runCommand("webhook set dispatch --receiver-ca-file receiver.pem")
+	assert.Equal(t, "215", receiver.WaitForMessage(client.WebhookAlertRaised, nil).Data.Camera.Name)
+	w.waitForOutput("event log --text cad-215", "help")
+	receiver.SetSecret(strings.TrimSpace(w.runCommand("webhook rotate dispatch")))
+	w.runCommand("webhook test dispatch")
+	w.runCommand("webhook delete dispatch")
+	w.requireFailure("webhook delete dispatch", "does not exist")
+	for _, action := range []string{"add", "update", "rotate", "test", "delete"} {
+		w.waitForOutput("audit --action webhook."+action, "dispatch")
+	}
 }

@@ -55,7 +55,7 @@ export function createWebhooksPage() {
     const { webhooks } = await requestJSON("GET", "/webhooks", undefined, signal);
     return [createTable(webhooks, "No webhooks. Add one to tell a dispatch or monitoring system of alerts, alarms and offline cameras.", {
       Name: (webhook) => webhook.name,
-      URL: (webhook) => createElement("div", { className: "wrap-anywhere" }, webhook.url),
+      URL: (webhook) => createElement("div", { className: "wrap-anywhere url" }, webhook.url),
       Events: formatEvents,
       Groups: ({ groups }) => (groups[0] === "*" ? "All" : groups.join(", ")),
       State: createState,
