@@ -33,7 +33,7 @@ func (m *monitor) updateArchiveReports(view *View) bool {
 	// Only a node that can use the bucket overrules one that refuses it.
 	isRefused := slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.archive.IsRefused })
 	for _, node := range m.nodes {
-		if node.isPresent && !node.info.VoterOnly {
+		if node.isPresent() && !node.info.VoterOnly {
 			view.Reports[node.id()] = node.archive
 		}
 		m.archiveFeed.revision = max(m.archiveFeed.revision, node.archive.Revision)

@@ -71,7 +71,7 @@ func BenchmarkCompareInventories(b *testing.B) {
 			var nodes []*nodeState
 			for id := range control.NodeID(8) {
 				inventory := store.Inventory{}
-				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, current: inventory,
+				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, nodePhase: presentPhase, current: inventory,
 					previous: inventory})
 			}
 			for camera := range media.CameraID(4000) {

@@ -62,7 +62,7 @@ func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 	deficit := c.findSettled(holder).Remove(c.replaced...).Remove(holder.expired[c.camera]...)
 	for _, other := range c.holders {
 		switch {
-		case other == holder || !other.isPresent:
+		case other == holder || !other.isPresent():
 		case holder.isPermanent() && other.isPermanent() && holder.info.FailureDomain == other.info.FailureDomain && holder.id() < other.id():
 			deficit = deficit.Remove(c.removeDrained(other.current[c.camera], holder.info.FailureDomain)...)
 		case holder.isPermanent() && other.isPermanent():
@@ -88,7 +88,7 @@ func (c cameraCopies) findUnspread(holder *nodeState) (unspread store.SpanSet) {
 		}
 	}
 	for _, other := range c.holders {
-		if isNeighbor(other) && other.id() < holder.id() || (other.isPermanent() || other.isExpectedBack) && other.info.GetDomain() != holder.info.GetDomain() {
+		if isNeighbor(other) && other.id() < holder.id() || (other.isPermanent() || other.isExpectedBack()) && other.info.GetDomain() != holder.info.GetDomain() {
 			unspread = unspread.Remove(other.current[c.camera]...)
 		}
 	}
@@ -111,7 +111,7 @@ func (c cameraCopies) removeDrained(spans store.SpanSet, domain string) store.Sp
 func (c cameraCopies) removeExpectedCopies(deficit store.SpanSet) store.SpanSet {
 	for _, holder := range c.holders {
 		for series := range media.Series(media.SeriesCount) {
-			if spans := holder.current[c.camera].Overlapping(series.Sequences()); holder.isExpectedBack && len(spans) > 0 {
+			if spans := holder.current[c.camera].Overlapping(series.Sequences()); holder.isExpectedBack() && len(spans) > 0 {
 				continuation := spans[len(spans)-1]
 				continuation.Sequences.End = series.Sequences().End
 				deficit = deficit.Remove(spans...).Remove(continuation)

@@ -69,7 +69,7 @@ func computeCapacity(nodes []*nodeState, underReplicatedBytes int64) int64 {
 	for _, node := range nodes {
 		var free int64
 		for _, disk := range node.disks {
-			if !disk.Failed && (node.isPermanent() || node.isExpectedBack) {
+			if !disk.Failed && (node.isPermanent() || node.isExpectedBack()) {
 				free += disk.FreeBytes
 			}
 		}
@@ -81,7 +81,7 @@ func computeCapacity(nodes []*nodeState, underReplicatedBytes int64) int64 {
 // countRecordingNodes counts the nodes that computeCapacity includes.
 func countRecordingNodes(nodes []*nodeState) (count int) {
 	for _, node := range nodes {
-		if (node.isPermanent() || node.isExpectedBack) && slices.ContainsFunc(node.disks, func(disk store.DiskStatus) bool { return !disk.Failed }) {
+		if (node.isPermanent() || node.isExpectedBack()) && slices.ContainsFunc(node.disks, func(disk store.DiskStatus) bool { return !disk.Failed }) {
 			count++
 		}
 	}

@@ -29,7 +29,7 @@ func TestOneRecordingNodeHasNoEstimateOfTheDaysLeft(t *testing.T) {
 	m.growth.addSample(time.Now().Add(-time.Hour), 1)
 	m.growth.addSample(time.Now(), 1000)
 	for _, hasEstimate := range []bool{false, true} {
-		m.nodes = append(m.nodes, &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1 << 30}}})
+		m.nodes = append(m.nodes, &nodeState{nodePhase: presentPhase, disks: []store.DiskStatus{{FreeBytes: 1 << 30}}})
 		require.Equal(t, hasEstimate, m.buildStatus(redundancy{}, false).DaysLeft != nil)
 	}
 }
@@ -51,7 +51,7 @@ func TestDaysLeftFollowsNetGrowth(t *testing.T) {
 	require.Nil(t, growth.estimateDaysLeft(1, true))
 
 	newNode := func(freeBytes int64) *nodeState {
-		return &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: freeBytes}}}
+		return &nodeState{nodePhase: presentPhase, disks: []store.DiskStatus{{FreeBytes: freeBytes}}}
 	}
 	require.EqualValues(t, 140, computeCapacity([]*nodeState{newNode(100), newNode(100), newNode(100)}, 20))
 	require.EqualValues(t, 30, computeCapacity([]*nodeState{newNode(1000), newNode(10), newNode(20)}, 0), "two copies need two nodes")

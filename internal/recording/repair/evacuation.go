@@ -21,9 +21,6 @@ const BlockerComparison = "the copies of the nodes have not been compared yet"
 
 const blockerSilentSubcluster = "no node of its subcluster answers"
 
-// isSilent reports whether the node may hold frames that it did not list in the last round.
-func (n *nodeState) isSilent() bool { return !n.isPresent || n.isIncomplete }
-
 func listUnreadableDisks(disks []store.DiskStatus) (directories []string) {
 	for _, disk := range disks {
 		if disk.Failed || disk.Stalled {
@@ -51,12 +48,12 @@ func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlist
 	unlisted := unlistedFootage{spans: result.unlocated, isTransient: true}
 	var silentNames []string
 	for _, other := range m.nodes {
-		if other != node && !other.isAccountedFor && (!m.isLostDomainSpread || node.isPresent || other.isPresent) {
-			silentNames, unlisted.isTransient = append(silentNames, other.info.Name), unlisted.isTransient && other.isExpectedBack
+		if other != node && !other.isAccountedFor() && (!m.isLostDomainSpread || node.isPresent() || other.isPresent()) {
+			silentNames, unlisted.isTransient = append(silentNames, other.info.Name), unlisted.isTransient && other.isExpectedBack()
 		}
 	}
 	switch {
-	case node.isAccountedFor:
+	case node.isAccountedFor():
 	case len(silentNames) > 0:
 		unlisted.doubt = "it may share footage with nodes that are unreachable or have a failed disk: " + strings.Join(silentNames, ", ")
 	case !m.hasWitness(node, result):
@@ -69,7 +66,7 @@ func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlist
 
 // arePeersCurrent reports whether every present node has had the chance to report the footage that this node lost before it started.
 func (m *monitor) arePeersCurrent() bool {
-	return !slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isPresent && !node.hasComparedSelf })
+	return !slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isPresent() && !node.hasComparedSelf })
 }
 
 // hasWitness reports whether the catalog of a present node has included the footage of node.
@@ -80,7 +77,7 @@ func (m *monitor) hasWitness(node *nodeState, result redundancy) bool {
 
 // updateEvacuation returns the status of node, and records what later rounds may assume of it.
 func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable bool) NodeStatus {
-	status := NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent}
+	status := NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent()}
 	if node.mayHoldFootage() {
 		status.Disks = node.disks
 	}
@@ -89,7 +86,7 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	isNeeded := result.isNeeded[node.id()] || node.isSilent() && result.underReplicatedBytes > 0
 	lacksTarget := result.lacksTarget[node.id()] || node.isSilent() && result.isRepairBlocked
 	switch {
-	case !node.mayHoldFootage() && node.isAccountedFor:
+	case !node.mayHoldFootage() && node.isAccountedFor():
 	case !isStable:
 		status.EvacuationBlocker = BlockerComparison
 		return status
@@ -97,7 +94,7 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 		status.EvacuationBlocker = "it holds footage that lacks two copies in another subcluster"
 	case isNeeded && m.countRemainingNodes() < 2:
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage", true
-	case lacksTarget && !m.canUploadsReplaceCopies() && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack }):
+	case lacksTarget && !m.canUploadsReplaceCopies() && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack() }):
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage, because disks are full or have failed", true
 	case isNeeded:
 		status.EvacuationBlocker = "it holds footage that lacks two copies on other nodes"
@@ -105,12 +102,11 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 		status.EvacuationBlocker, status.IsEvacuationStuck = "it may hold the last copy of footage that no node can read", true
 	case unlisted.doubt != "":
 		status.EvacuationBlocker, status.IsEvacuationStuck = unlisted.doubt, !unlisted.isTransient
-	case node.isPresent && !node.isPermanent() && node.verification.IsPending && m.archive.replacesCopies:
+	case node.isPresent() && !node.isPermanent() && node.verification.IsPending && m.archive.replacesCopies:
 		status.EvacuationBlocker = "the archived objects that replace its footage have not been verified yet"
 	}
 	isReplaced := status.EvacuationBlocker == ""
-	node.isAccountedFor = node.isAccountedFor || isReplaced
-	node.isReleased = !node.info.IsServing() && (isReplaced || node.isReleased && !node.isPresent)
+	node.nodePhase = node.applyComparison(node.info.IsServing(), isReplaced)
 	status.Evacuated = isReplaced && !node.isPermanent()
 	return status
 }
@@ -126,7 +122,7 @@ func (m *monitor) canUploadsReplaceCopies() bool {
 // countRemainingNodes counts the nodes whose copies count, or will when they are back.
 func (m *monitor) countRemainingNodes() (count int) {
 	for _, node := range m.nodes {
-		if node.isPermanent() || node.isExpectedBack {
+		if node.isPermanent() || node.isExpectedBack() {
 			count++
 		}
 	}
@@ -201,7 +197,7 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	m := monitor{service: s, allNodes: cloneNodeStates(view.Nodes)}
 	m.applyResponses(infos, responses)
 	index := slices.IndexFunc(m.allNodes, func(node *nodeState) bool { return node.id() == id })
-	if index < 0 || !m.allNodes[index].mayHoldFootage() && m.allNodes[index].isAccountedFor {
+	if index < 0 || !m.allNodes[index].mayHoldFootage() && m.allNodes[index].isAccountedFor() {
 		return deletion
 	}
 	m.updateArchiveReports(&View{})

@@ -143,7 +143,7 @@ func (s *Service) rebuildFootageLists(ctx context.Context, unknown *unknownFoota
 func (s *Service) handleRecorded(_ context.Context, cameras []media.CameraID) ([]media.CameraID, error) {
 	view := s.GetView()
 	for _, info := range s.nodes.ListSubclusterOf(s.self) {
-		isKnown := func(node *nodeState) bool { return node.id() == info.ID && node.isAccountedFor }
+		isKnown := func(node *nodeState) bool { return node.id() == info.ID && node.isAccountedFor() }
 		if !info.VoterOnly && !slices.ContainsFunc(view.Nodes, isKnown) {
 			return nil, fmt.Errorf("%w: node %q has not listed all of its footage", footage.ErrUnavailable, info.Name)
 		}

@@ -31,8 +31,6 @@ type monitor struct {
 	comparisonTime time.Duration
 	archive        archiveState
 	archiveFeed    archiveFeed
-	// responses has the last response of each node, with its whole tables.
-	responses map[mesh.NodeID]inventoryResponse
 	// conditions are those of nodes in the last comparison, or nil if the next must cover all cameras.
 	conditions []nodeCondition
 	// dueCameras are those that the next comparison covers even if they do not change.
@@ -51,20 +49,13 @@ func newMonitor(s *Service) *monitor {
 // fetchInventories returns the whole inventories of those of nodes that answer, and the cameras that have changed in any.
 func (m *monitor) fetchInventories(ctx context.Context, nodes []mesh.NodeID) (map[mesh.NodeID]inventoryResponse, footage.CameraSet) {
 	s, changed := m.service, footage.CameraSet{}
-	responses := s.endpoints.inventory.CallEachNode(ctx, nodes, func(node mesh.NodeID) inventoryCursor { return m.responses[node].Cursor })
-	known := make(map[mesh.NodeID]inventoryResponse, len(nodes))
-	for _, node := range nodes {
-		response, hasAnswered := responses[node]
-		if known[node] = m.responses[node]; !hasAnswered {
-			continue
-		}
+	responses := s.endpoints.inventory.CallEachNode(ctx, nodes, func(node mesh.NodeID) inventoryCursor { return findNode(m.allNodes, node).cursor })
+	for node, response := range responses {
 		if changed.AddAll(slices.Values(response.Changed)); response.IsWhole {
 			m.conditions = nil
 		}
-		known[node] = response.applyTo(known[node].Tables)
-		responses[node] = known[node]
+		responses[node] = response.applyTo(findNode(m.allNodes, node).tables)
 	}
-	m.responses = known
 	return responses, changed
 }
 
@@ -121,7 +112,7 @@ func (m *monitor) updateOutsideCopies(ctx context.Context, previous catalog) boo
 func (m *monitor) updateLostDomain(result redundancy) (isOneDomain bool) {
 	var absent []control.NodeInfo
 	for _, node := range m.nodes {
-		if !node.isPresent && !node.isReleased && !m.service.HasNeverRecorded(node.info) {
+		if !node.isPresent() && !node.isReleased() && !m.service.HasNeverRecorded(node.info) {
 			absent = append(absent, node.info)
 		}
 	}
@@ -180,24 +171,24 @@ func (m *monitor) runRound(ctx context.Context) (toCopy, toSpread store.Inventor
 		view.Status.DaysLeft = nil
 	}
 	isUnknown := func(node *nodeState) bool { return node.current == nil }
-	view.ExpectsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isExpectedBack })
-	view.AwaitsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
+	view.ExpectsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isExpectedBack() })
+	view.AwaitsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack() })
 	view.IsSettled, view.HasTwoRounds = view.participants != nil && !view.ExpectsNode, view.Status.CheckedAt != 0
 	view.Catalog, view.hasAllNodes = result.catalog, presentCount == len(m.nodes)
 	if view.Catalog.ObservedAt = startedAt; view.AwaitsNode {
 		view.Catalog.ObservedAt = previous.Catalog.ObservedAt // That node may know of deletions since then.
 	}
 	view.IsCaughtUp = previous.IsCaughtUp || view.Status.RepairComplete &&
-		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })
+		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor() })
 	view.hasLocatedAll = isStable && lacksOneDomain && m.arePeersCurrent() && len(result.unlocated) == 0 &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return !m.hasWitness(node, result) && !s.HasNeverRecorded(node.info) })
 	view.Nodes, view.isLostDomainSpread = cloneNodeStates(m.allNodes), m.isLostDomainSpread
 	view.Inventories, view.CurrentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
-		if node.isReleased {
+		if node.isReleased() {
 			view.Catalog.Released = append(view.Catalog.Released, node.id())
 		}
-		if node.id() == s.self && node.isAccountedFor {
+		if node.id() == s.self && node.isAccountedFor() {
 			view.Catalog.RepairedDisks = listUnreadableDisks(node.disks)
 		}
 		if !node.info.VoterOnly {
@@ -219,23 +210,19 @@ func (m *monitor) applyResponses(infos []control.NodeInfo, responses map[mesh.No
 	known := m.allNodes
 	m.nodes, m.allNodes = nil, make([]*nodeState, len(infos))
 	own := m.service.GetView().Catalog
-	released := slices.Clone(own.Released)
+	releasedNodes := slices.Clone(own.Released)
 	// A node that has just changed its subcluster can still have the catalog of the former.
 	maps.DeleteFunc(responses, func(_ mesh.NodeID, response inventoryResponse) bool { return response.Subcluster != own.Subcluster })
 	for _, response := range responses {
-		released = append(released, response.Catalog.Released...)
+		releasedNodes = append(releasedNodes, response.Catalog.Released...)
 	}
 	for i, info := range infos {
-		node := &nodeState{absentSince: time.Now()}
-		if index := slices.IndexFunc(known, func(other *nodeState) bool { return other.info.ID == info.ID }); index >= 0 {
-			node = known[index]
-		}
+		node := findNode(known, info.ID)
 		response, isPresent := responses[info.ID]
 		// Of a node that this process has never reached, it knows only what was saved or is reported.
-		node.isReleased = node.isReleased || node.current == nil && !isPresent && slices.Contains(released, info.ID)
-		node.applyResponse(info, response, isPresent)
+		seen := observation{hasAnswered: isPresent, isKnownReleased: node.current == nil && !isPresent && slices.Contains(releasedNodes, info.ID)}
+		node.applyResponse(info, response, seen, m.service.config.RepairDelay)
 		node.hasComparedSelf = node.hasComparedSelf || info.ID == m.service.self || slices.Contains(response.ComparedLogs, m.service.inventoryLog.id)
-		node.isExpectedBack = !isPresent && info.IsServing() && time.Since(node.absentSince) < m.service.config.RepairDelay
 		if m.allNodes[i] = node; !node.mayHoldFootage() {
 			continue
 		}

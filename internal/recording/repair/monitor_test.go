@@ -29,7 +29,7 @@ func TestNodeWithAnOutageOfTheStoreDoesNotOverruleARefusal(t *testing.T) {
 		{archive.Status{KeyInBackup: true, Error: "expiry rule", IsRefused: true}, false},
 		{archive.Status{KeyInBackup: true}, true},
 	} {
-		m.nodes = append(m.nodes, &nodeState{isPresent: true, archive: driver.Report{Status: step.status, IsConfigured: true}})
+		m.nodes = append(m.nodes, &nodeState{nodePhase: presentPhase, archive: driver.Report{Status: step.status, IsConfigured: true}})
 		m.updateArchiveReports(&View{})
 		require.Equal(t, step.replacesCopies, m.archive.replacesCopies, "%+v", step.status)
 	}
@@ -44,10 +44,10 @@ func TestDrainWaitsForTheOnlyOtherNodeOfItsFailureDomain(t *testing.T) {
 		for index, domain := range []string{"a", "a", "b"} {
 			nodes = append(nodes, &nodeState{
 				info:    control.NodeInfo{ID: control.NodeID(index + 1), FailureDomain: domain, Draining: domain == "b"},
-				current: inventory, previous: inventory, isPresent: true, disks: []store.DiskStatus{{}},
+				current: inventory, previous: inventory, nodePhase: presentPhase, disks: []store.DiskStatus{{}},
 			})
 		}
-		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: 4, FailureDomain: "b"}, isExpectedBack: isExpectedBack})
+		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: 4, FailureDomain: "b"}, nodePhase: nodePhase{}.applyObservation(observation{isServing: true, isWithinDelay: isExpectedBack})})
 		result := compareInventories(nodes, archiveState{}, 1, catalog{}, func(media.CameraID) store.Expiry { return store.Expiry{} },
 			func(_ media.CameraID, missing store.SpanSet, _ store.Expiry, _ media.Timestamp) store.SpanSet {
 				return missing

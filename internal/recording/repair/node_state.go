@@ -13,7 +13,11 @@ import (
 
 // nodeState is what this node knows of one node's store.
 type nodeState struct {
+	nodePhase
 	info control.NodeInfo
+	// cursor and tables are those of its last response, with all cameras. The next request asks for what has changed since.
+	cursor inventoryCursor
+	tables cameraTables
 	// current is the last inventory received, or nil, and previous is current as of one round earlier.
 	current, previous store.Inventory
 	histories         map[media.CameraID]store.CameraHistory
@@ -24,15 +28,9 @@ type nodeState struct {
 	// These are the fields of the inventoryResponse of the last round.
 	unreadable, expired, unlocated store.Inventory
 	verification                   archiveVerification
-	isIncomplete                   bool
 	spareBytes                     int64
-	// isAccountedFor is set if the node holds no frame that it has not listed and that lacks copies. isReleased is set if that
-	// stays true in its absence, because it was evacuated and takes no cameras.
-	isAccountedFor, isReleased bool
-	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
-	// for less than the repair delay.
-	isPresent, isExpectedBack bool
-	absentSince               time.Time
+	// absentSince is the start of the round in which it last failed to answer after it had answered.
+	absentSince time.Time
 	// hasComparedSelf is set once the node has compared its catalog with the inventory of this process. Until then, it does not
 	// report what this node has lost.
 	hasComparedSelf bool
@@ -41,7 +39,7 @@ type nodeState struct {
 func (n *nodeState) id() mesh.NodeID { return n.info.ID }
 
 // isPermanent reports whether the node's copies count toward the required two.
-func (n *nodeState) isPermanent() bool { return n.isPresent && n.info.IsServing() }
+func (n *nodeState) isPermanent() bool { return n.isPresent() && n.info.IsServing() }
 
 // sumFreeBytes is positive if a disk of the node accepts frames.
 func (n *nodeState) sumFreeBytes() int64 { return sumFreeBytes(n.disks) }
@@ -59,6 +57,14 @@ func (n *nodeState) hasFootage() bool { return len(n.current)+len(n.unreadable) 
 
 // mayHoldFootage is false for a node that only votes, unless it is known to have recorded before that was set.
 func (n *nodeState) mayHoldFootage() bool { return !n.info.VoterOnly || n.hasFootage() }
+
+// findNode returns a new state if nodes lacks id.
+func findNode(nodes []*nodeState, id mesh.NodeID) *nodeState {
+	if index := slices.IndexFunc(nodes, func(node *nodeState) bool { return node.id() == id }); index >= 0 {
+		return nodes[index]
+	}
+	return &nodeState{absentSince: time.Now()}
+}
 
 func cloneNodeStates(nodes []*nodeState) []*nodeState {
 	clones := make([]*nodeState, len(nodes))
@@ -89,26 +95,24 @@ func (s *Service) listParticipants(nodes []control.NodeInfo) (participants []par
 	return participants
 }
 
-func (n *nodeState) applyResponse(info control.NodeInfo, response inventoryResponse, isPresent bool) {
-	if n.isPresent {
+// applyResponse takes the zero response for a node that has not answered. seen has the fields that do not follow from a response.
+func (n *nodeState) applyResponse(info control.NodeInfo, response inventoryResponse, seen observation, repairDelay time.Duration) {
+	if n.isPresent() {
 		n.absentSince = time.Now()
 	}
-	n.info, n.previous, n.isReleased = info, n.current, n.isReleased && !info.IsServing()
-	if isPresent {
-		// A disk gains no frame while it is unreadable.
-		unreadableDisks := listUnreadableDisks(response.Disks)
-		hasSameFault := n.isPresent && n.isIncomplete && slices.Equal(unreadableDisks, listUnreadableDisks(n.disks))
-		n.isIncomplete = response.IsIncomplete || len(unreadableDisks) > 0
-		n.isAccountedFor = !n.isIncomplete || n.isAccountedFor && hasSameFault || hasOnlyRepairedFaults(response)
+	unreadableDisks := listUnreadableDisks(response.Disks)
+	seen.isServing, seen.isWithinDelay = info.IsServing(), time.Since(n.absentSince) < repairDelay
+	seen.hasFault, seen.isFaultRepaired = response.IsIncomplete || len(unreadableDisks) > 0, hasOnlyRepairedFaults(response)
+	seen.hasSameDisks = slices.Equal(unreadableDisks, listUnreadableDisks(n.disks))
+	if n.nodePhase, n.info, n.previous = n.applyObservation(seen), info, n.current; seen.hasAnswered {
+		n.cursor, n.tables = response.Cursor, response.Tables
 		n.current, n.histories, n.disks = response.Tables.Readable, response.Tables.Histories, response.Disks
 		if n.current == nil {
 			n.current = store.Inventory{}
 		}
-	} else {
-		n.isAccountedFor = n.isReleased
 	}
 	tables := response.Tables
-	n.isPresent, n.catalog, n.archive, n.spareBytes = isPresent, response.Catalog, response.Archive, response.SpareBytes
+	n.catalog, n.archive, n.spareBytes = response.Catalog, response.Archive, response.SpareBytes
 	n.catalog.ExpiredBefore, n.catalog.Missing, n.catalog.Lost = tables.ExpiredBefore, tables.Missing, tables.Lost
 	n.unreadable, n.expired, n.unlocated = tables.Unreadable, tables.Expired, tables.Unlocated
 	n.verification = archiveVerification{response.IsVerificationPending, tables.Unverified}
@@ -116,13 +120,14 @@ func (n *nodeState) applyResponse(info control.NodeInfo, response inventoryRespo
 
 // nodeCondition is all that a comparison uses of a node, apart from its entries for each camera.
 type nodeCondition struct {
-	id                                                             mesh.NodeID
-	domain                                                         string
-	isServing, isPresent, isExpectedBack, isIncomplete, isWritable bool
+	id                    mesh.NodeID
+	domain                string
+	presence              presence
+	isServing, isWritable bool
 }
 
 func (n *nodeState) getCondition() nodeCondition {
-	return nodeCondition{n.id(), n.info.FailureDomain, n.info.IsServing(), n.isPresent, n.isExpectedBack, n.isIncomplete, n.sumFreeBytes() > 0}
+	return nodeCondition{n.id(), n.info.FailureDomain, n.presence, n.info.IsServing(), n.sumFreeBytes() > 0}
 }
 
 func hasOnlyRepairedFaults(response inventoryResponse) bool {

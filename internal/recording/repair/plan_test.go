@@ -60,7 +60,7 @@ func TestTargetSelection(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
 	newNode := func(id control.NodeID, domain string, disk store.DiskStatus) *nodeState {
-		return &nodeState{info: control.NodeInfo{ID: id, FailureDomain: domain}, isPresent: true, disks: []store.DiskStatus{disk}}
+		return &nodeState{info: control.NodeInfo{ID: id, FailureDomain: domain}, nodePhase: presentPhase, disks: []store.DiskStatus{disk}}
 	}
 	free := store.DiskStatus{FreeBytes: 1 << 40}
 	nodes := []*nodeState{newNode(1, "a", free), newNode(2, "a", free), newNode(3, "b", free), newNode(4, "b", free),
@@ -86,7 +86,7 @@ func TestRepairAvoidsANodeWithAnUnreadableCopy(t *testing.T) {
 	stream := storetest.NewStream(1)
 	var nodes []*nodeState
 	for id := range mesh.NodeID(3) {
-		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1}}})
+		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, nodePhase: presentPhase, disks: []store.DiskStatus{{FreeBytes: 1}}})
 	}
 	nodes[1].current, nodes[1].unreadable = store.Inventory{1: footagetest.CollectSpans(stream.Frames(0, 10))}, store.Inventory{1: footagetest.CollectSpans(stream.Frames(10, 20))}
 	require.EqualValues(t, 3, selectTarget(nodes, nodes[0], nil, 1, stream.Sequences(10, 15)).ID)

@@ -91,7 +91,7 @@ func compareCameras(
 	for _, node := range nodes {
 		if node.isPermanent() && node.sumFreeBytes() > 0 {
 			writableDomains = append(writableDomains, node.info.FailureDomain)
-		} else if node.isExpectedBack {
+		} else if node.isExpectedBack() {
 			expectedDomains = append(expectedDomains, node.info.FailureDomain)
 		}
 	}
@@ -213,7 +213,7 @@ func (r *redundancy) addUnarchived(spans store.SpanSet) {
 func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.SpanSet) {
 	var readable store.SpanSet
 	for _, holder := range c.holders {
-		if !holder.isPresent {
+		if !holder.isPresent() {
 			continue
 		}
 		readable = readable.Add(holder.current[c.camera]...)

@@ -52,7 +52,7 @@ func (r *spaceReserve) computeSpareBytes(freeBytes int64) int64 {
 func hasLostDomain(nodes []*nodeState) bool {
 	absentCounts := map[control.Domain]int{}
 	for _, node := range nodes {
-		if node.info.IsServing() && !node.isPresent {
+		if node.info.IsServing() && !node.isPresent() {
 			absentCounts[node.info.GetDomain()]++
 		}
 	}

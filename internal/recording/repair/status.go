@@ -98,7 +98,7 @@ func (m *monitor) updateUnavailableBytes(missing store.Inventory, isStable bool)
 		total += slices.Clone(spans).Remove(m.missingAtStart[camera]...).Bytes()
 	}
 	isInDoubt := func(node *nodeState) bool {
-		return !node.isPresent && (node.current == nil && node.isExpectedBack || !m.service.peers.IsDown(node.id()))
+		return !node.isPresent() && (node.current == nil && node.isExpectedBack() || !m.service.peers.IsDown(node.id()))
 	}
 	if total < m.unavailableBytes || isStable && !slices.ContainsFunc(m.nodes, isInDoubt) {
 		m.unavailableBytes = total
