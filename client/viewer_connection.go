@@ -56,7 +56,7 @@ func (v *Viewer) dialNode(ctx context.Context, address string) (*viewerConnectio
 	conn, response, err := websocket.Dial(ctx, address+livePath, &websocket.DialOptions{
 		HTTPClient:   v.client.httpClient,
 		HTTPHeader:   http.Header{"Authorization": {"Bearer " + v.client.config.Token}},
-		Subprotocols: protocol.SupportedNames(),
+		Subprotocols: []string{protocol.Name},
 	})
 	if err != nil {
 		if response != nil && response.StatusCode >= http.StatusBadRequest {

@@ -127,7 +127,7 @@ func (s *Subscription) setOption(option *bool, value bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	*option = value
-	if v.connection != nil && v.connection.conn.Subprotocol() != protocol.NameV1 {
+	if v.connection != nil {
 		v.connection.sendRequest(s.newRequest(protocol.RequestUpdate))
 	}
 }

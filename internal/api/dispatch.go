@@ -161,8 +161,7 @@ func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
 	return auth.Principal{}, apierror.Errorf(apierror.Unauthenticated, `the request has no "Authorization: Bearer" header`)
 }
 
-// readAcceptParameter returns a parameter of the Accept header, or "". A node of an earlier release ignores these
-// parameters, whereas it refuses an unknown query parameter, and from a browser an unknown header.
+// readAcceptParameter returns a parameter of the Accept header, or "". A browser sends that header to another node with no preflight.
 func (c *call) readAcceptParameter(name string) string {
 	_, parameters, _ := mime.ParseMediaType(c.request.Header.Get("Accept")) // A list of types has no parameters.
 	return parameters[name]

@@ -21,8 +21,6 @@ type Session struct {
 	Held media.SequenceSet
 	// Unacknowledged are all frames in the spool with no durable ack.
 	Unacknowledged media.SequenceSet
-	// AllowsLargePackets lets paths probe for wire.MaxPlaintextSize.
-	AllowsLargePackets bool
 	// Stamp, if not nil, sets Sequence and CaptureTime of each frame that the sender has kept from
 	// before the handshake. index is LiveFrame.Index.
 	Stamp func(index uint64, frame *media.Frame)
@@ -39,7 +37,7 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 	s.parity = parityEncoder{}
 	for _, p := range s.pathsByID {
 		if p != nil {
-			p.mtu.StartSession(now, session.AllowsLargePackets)
+			p.mtu.StartSession(now)
 			p.startSession(now)
 		}
 	}

@@ -104,14 +104,9 @@ func isDeferring(status *Status) bool {
 }
 
 func isCapturing(status *Status) bool {
-	if details := status.Agent.Details; details != nil {
-		// The reported age is rounded down and a report old, so it lags the age of the video by up to 2 s.
-		return details.SourceError == "" && time.Duration(status.Agent.CaptureAgeSeconds)*time.Second < noVideoTimeout/2
-	}
-	// An agent of the first release reports only its backlog, which then reaches from the past to the present.
-	threshold := status.AgentReportedAt.Add(-noVideoTimeout)
-	spansThreshold := func(backlog media.TimeRange) bool { return backlog.Start <= threshold && threshold < backlog.End }
-	return slices.ContainsFunc(status.Agent.Pending, spansThreshold)
+	// The reported age is rounded down and a report old, so it lags the age of the video by up to 2 s.
+	details := status.Agent.Details
+	return details != nil && details.SourceError == "" && time.Duration(status.Agent.CaptureAgeSeconds)*time.Second < noVideoTimeout/2
 }
 
 func getBacklogBytes(status *Status) int64 {

@@ -14,7 +14,7 @@ const (
 	MaxPaths = 8
 	// BaseDatagramSize is the largest UDP payload that needs no probe. It fits an MTU of 1,280 under IPv6.
 	BaseDatagramSize = 1232
-	// MaxDatagramSize is the largest UDP payload. It fits an MTU of 1,400 under IPv4. See Welcome.AllowsLargePackets.
+	// MaxDatagramSize is the largest UDP payload. It fits an MTU of 1,400 under IPv4.
 	MaxDatagramSize = 1372
 	// HeaderSize is the size of the clear header.
 	HeaderSize = 12

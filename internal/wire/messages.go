@@ -105,7 +105,7 @@ type Welcome struct {
 	OwnerAddress string `cbor:"14,keyasint,omitempty"`
 	// NodeCount bounds the agent's search for the owner. An owner that answers no TypeOwnerQuery omits it.
 	NodeCount uint8 `cbor:"15,keyasint,omitempty"`
-	// AllowsLargePackets says that every node accepts datagrams above BaseDatagramSize.
+	// AllowsLargePackets is always set. Without it, an agent of ee665e8 sends no datagram above BaseDatagramSize.
 	AllowsLargePackets bool `cbor:"16,keyasint,omitempty"`
 }
 

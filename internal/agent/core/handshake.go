@@ -299,10 +299,9 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.startOwnerSearches(now, welcome)
 	c.startStandbySearches(now.Add(standbySearchDelay))
 	c.sender.StartSession(now, bond.Session{
-		ResumeAfter:        welcome.ResumeAfter(),
-		Held:               media.NewSequenceSet(welcome.Held...),
-		Unacknowledged:     c.spool.Sendable(),
-		AllowsLargePackets: welcome.AllowsLargePackets,
+		ResumeAfter:    welcome.ResumeAfter(),
+		Held:           media.NewSequenceSet(welcome.Held...),
+		Unacknowledged: c.spool.Sendable(),
 		Stamp: func(index uint64, frame *media.Frame) {
 			// Only a frame that was captured before the first Welcome lacks its time correction.
 			if frame.Sequence == 0 {

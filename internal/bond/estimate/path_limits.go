@@ -30,10 +30,9 @@ var packetSizes = [...]int{
 // It raises the size by one step whenever a larger probe arrives.
 type MTUDetector struct {
 	// step is the number of sizes below wire.BasePlaintextSize, or -1 for wire.MaxPlaintextSize.
-	step               int
-	allowsLargePackets bool
-	hasLargeLoss       bool
-	episodeCount       int
+	step         int
+	hasLargeLoss bool
+	episodeCount int
 	// backoff doubles the probe interval at wire.BasePlaintextSize, from which a path has little to gain.
 	backoff     int
 	nextProbeAt media.Instant
@@ -42,15 +41,11 @@ type MTUDetector struct {
 func (d *MTUDetector) getSize(stepOffset int) int { return packetSizes[1+d.step+stepOffset] }
 
 func (d *MTUDetector) setStep(step int) {
-	*d = MTUDetector{step: step, allowsLargePackets: d.allowsLargePackets, nextProbeAt: DistantPast}
+	*d = MTUDetector{step: step, nextProbeAt: DistantPast}
 }
 
-// StartSession lowers the size to wire.BasePlaintextSize unless the session allows more.
-func (d *MTUDetector) StartSession(now media.Instant, allowsLargePackets bool) {
-	if d.allowsLargePackets = allowsLargePackets; d.step < 0 && !allowsLargePackets {
-		d.setStep(0)
-	}
-	// The probe would delay the session's first frames.
+// StartSession postpones the next probe, which would delay the session's first frames.
+func (d *MTUDetector) StartSession(now media.Instant) {
 	d.nextProbeAt = max(d.nextProbeAt, now.Add(mtuProbeInterval/2))
 }
 
@@ -59,7 +54,7 @@ func (d *MTUDetector) PacketSize() int { return d.getSize(0) }
 
 // TakeProbeSize returns the plaintext size of a probe that is due, or zero.
 func (d *MTUDetector) TakeProbeSize(now media.Instant) int {
-	if now < d.nextProbeAt || d.step < 0 || d.step == 0 && !d.allowsLargePackets {
+	if now < d.nextProbeAt || d.step < 0 {
 		return 0
 	}
 	if d.nextProbeAt = now.Add(mtuProbeInterval << d.backoff); d.step == 0 {

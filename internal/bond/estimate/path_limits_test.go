@@ -11,17 +11,15 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-func TestLargePacketsNeedPermissionAndADeliveredProbe(t *testing.T) {
+func TestLargePacketsNeedADeliveredProbe(t *testing.T) {
 	for name, test := range map[string]struct {
-		isAllowed                             bool
 		mtu, expectedSize, expectedProbeCount int
 	}{
-		"outdated cluster": {false, 1500, wire.BasePlaintextSize, 0},
-		"MTU of 1,399":     {true, 1399, wire.BasePlaintextSize, 5},
-		"MTU of 1,400":     {true, 1400, wire.MaxPlaintextSize, 1},
+		"MTU of 1,399": {1399, wire.BasePlaintextSize, 5},
+		"MTU of 1,400": {1400, wire.MaxPlaintextSize, 1},
 	} {
 		var detector MTUDetector
-		detector.StartSession(0, test.isAllowed)
+		detector.StartSession(0)
 		probeCount := 0
 		for now := media.Instant(0); now.Sub(0) < time.Minute; now = now.Add(time.Second) {
 			size := detector.TakeProbeSize(now)
@@ -34,7 +32,5 @@ func TestLargePacketsNeedPermissionAndADeliveredProbe(t *testing.T) {
 		}
 		assert.Equal(t, test.expectedSize, detector.PacketSize(), name)
 		assert.Equal(t, test.expectedProbeCount, probeCount, name)
-		detector.StartSession(media.Instant(time.Minute), false)
-		assert.Equal(t, wire.BasePlaintextSize, detector.PacketSize(), name)
 	}
 }

@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
 )
 
 // A new spool has seen no epoch, so its owner grants it the one that the restore has left in the record.
@@ -27,14 +24,4 @@ func TestKnownIssueSecondRestoreSkipsTheEpochsOfTheFirst(t *testing.T) {
 		first.clearMembers()
 	}
 	require.Greater(t, restoreRecord(time.Hour+time.Minute).Epoch, first.Epoch, "Epoch after the second restore")
-}
-
-func TestKnownIssueReplacedDeviceIsRememberedAfterAWriteByAnEarlierRelease(t *testing.T) {
-	r := New(1, wire.PublicKey{1})
-	r.AddSpool(1)
-	_, err := RotateKey(10, wire.PublicKey{2})(r)
-	require.NoError(t, err)
-	r.FormerSpool = 0 // A node of 997b6b5 writes the record without this field.
-	r.AddSpool(2)
-	require.Equal(t, media.Timestamp(10), r.GetSharedKeyEnd(), "GetSharedKeyEnd after the replacement")
 }

@@ -214,10 +214,9 @@ func (c *camera) handleDatagram(message *datagram) {
 	case message.kind == kindWelcome && message.session == c.helloSession && isHandshaking:
 		c.session, c.nextHello = c.helloSession, media.Never
 		c.sender.StartSession(c.now, bond.Session{
-			ResumeAfter:        c.viewer.lastLive,
-			Held:               c.owner.listHeld(),
-			Unacknowledged:     c.unacknowledged,
-			AllowsLargePackets: true,
+			ResumeAfter:    c.viewer.lastLive,
+			Held:           c.owner.listHeld(),
+			Unacknowledged: c.unacknowledged,
 		})
 	}
 }
