@@ -200,7 +200,7 @@ func (a *Archive) GetStatus() Status {
 		Totals: state.Totals, UnreadableObjectCount: a.suspects.countUnreadable(),
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
-		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: cmp.Or(compared.StartedAt, h.getUncomparedSince()),
+		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: h.awaitsTakeOver(), UncomparedSince: cmp.Or(compared.StartedAt, h.getUncomparedSince()),
 	}
 	if compared.RequestCount == h.ComparisonRequestCount {
 		status.ComparedAt = compared.StartedAt

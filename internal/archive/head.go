@@ -85,6 +85,8 @@ type inheritedLog struct {
 
 func (h *head) isEmpty() bool { return h.Number == 0 && len(h.Inherited) == 0 }
 
+func (h *head) awaitsTakeOver() bool { return len(h.Inherited) > 0 && !h.IsTakenOver }
+
 // ownsObject reports whether this cluster alone decides on the deletion of an object.
 func (h *head) ownsObject(id ObjectID) bool { return id.Generation == h.Generation || h.IsTakenOver }
 

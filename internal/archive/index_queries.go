@@ -96,6 +96,19 @@ func (v *view) scanRuns(camera media.CameraID, sequences media.SequenceRange) it
 	}
 }
 
+// listRunsOf returns the spans that overlap sequences in the objects of one generation.
+func (v *view) listRunsOf(g Generation, camera media.CameraID, sequences media.SequenceSet) (spans []store.Span) {
+	const generationField = 4
+	for _, r := range sequences {
+		for key, span := range v.scanRuns(camera, r) {
+			if Generation(getField(key, generationField)) == g {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
 // listObjects returns the objects that have frames in sequences.
 func (v *view) listObjects(camera media.CameraID, sequences ...media.SequenceRange) (objects []Object) {
 	isListed := map[string]bool{}

@@ -117,13 +117,15 @@ func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, exp
 // Inventory lists archived frames. Its spans are merged across short pauses, so their times are only estimates.
 type Inventory struct {
 	Spans store.Inventory
+	// Inherited is the part of Spans that only objects awaiting a take-over hold. They replace no copy, since another cluster may delete them.
+	Inherited store.Inventory
 	// ExpiredBefore has the cameras of which objects were deleted.
 	ExpiredBefore map[media.CameraID]media.Timestamp
 }
 
 // ListInventory describes the cameras of selection, with the archived spans that overlap it. It sends no request.
 func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) (Inventory, error) {
-	inventory := Inventory{store.Inventory{}, map[media.CameraID]media.Timestamp{}}
+	inventory, h := Inventory{store.Inventory{}, store.Inventory{}, map[media.CameraID]media.Timestamp{}}, a.getCachedHead().Value
 	return inventory, a.index.viewComplete(func(v *view) {
 		for camera, sequences := range selection {
 			if end := v.getCamera(camera).ExpiredBefore; end != 0 {
@@ -134,6 +136,9 @@ func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) 
 			}
 			if spans := v.listUnion(camera, sequences...); len(spans) > 0 {
 				inventory.Spans[camera] = spans
+				if h.awaitsTakeOver() {
+					inventory.Inherited[camera] = slices.Clone(spans).Remove(v.listRunsOf(h.Generation, camera, sequences)...)
+				}
 			}
 		}
 	})

@@ -47,7 +47,7 @@ func (d *Driver) FetchChanges(ctx context.Context, revision control.Revision, cu
 func (d *Driver) FetchArchived(
 	ctx context.Context, revision control.Revision, cameras []media.CameraID, inventories ...store.Inventory,
 ) (_ archive.Inventory, failed []media.CameraID) {
-	archived := archive.Inventory{Spans: store.Inventory{}, ExpiredBefore: map[media.CameraID]media.Timestamp{}}
+	archived := archive.Inventory{Spans: store.Inventory{}, Inherited: store.Inventory{}, ExpiredBefore: map[media.CameraID]media.Timestamp{}}
 	if revision == 0 || len(cameras) == 0 {
 		return archived, nil
 	}
@@ -63,6 +63,7 @@ func (d *Driver) FetchArchived(
 	}
 	responses, failed := callIndexers(ctx, d.endpoints.inventory, revision, selection)
 	for _, response := range responses {
+		maps.Copy(archived.Inherited, response.Inherited)
 		maps.Copy(archived.ExpiredBefore, response.ExpiredBefore)
 		for camera, spans := range response.Spans {
 			for _, inventory := range inventories {

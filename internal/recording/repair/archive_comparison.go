@@ -27,7 +27,8 @@ type archiveFeed struct {
 
 // updateArchiveReports takes the nodes' reports, and returns whether they change the result of every camera.
 func (m *monitor) updateArchiveReports(view *View) bool {
-	hadArchive, replacedCopies := m.archive.Spans != nil, m.archive.replacesCopies
+	hadArchive, replacedCopies, awaitedTakeOver := m.archive.Spans != nil, m.archive.replacesCopies, m.archive.awaitsTakeOver
+	m.archive.awaitsTakeOver = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isPresent() && node.archive.AwaitsTakeOver })
 	view.Reports, m.archive.replacesCopies = map[mesh.NodeID]driver.Report{}, false
 	m.archiveFeed.revision = m.service.archive.GetRevision()
 	// Only a node that can use the bucket overrules one that refuses it.
@@ -43,7 +44,7 @@ func (m *monitor) updateArchiveReports(view *View) bool {
 		m.archive.replacesCopies = m.archive.replacesCopies ||
 			node.archive.IsConfigured && node.archive.KeyInBackup && (node.archive.Error == "" || !isRefused)
 	}
-	return hadArchive != (m.archive.Spans != nil) || replacedCopies != m.archive.replacesCopies
+	return hadArchive != (m.archive.Spans != nil) || replacedCopies != m.archive.replacesCopies || awaitedTakeOver != m.archive.awaitsTakeOver
 }
 
 // updateArchive adds to cameras those whose objects have changed, and fetches the archived part of their inventories and of
@@ -63,6 +64,7 @@ func (m *monitor) updateArchive(ctx context.Context, view *View, cameras footage
 			delete(answered, camera)
 		}
 		m.archive.Spans = footage.ReplaceEntries(m.archive.Spans, slices.Collect(maps.Keys(answered)), archived.Spans)
+		m.archive.Inherited = footage.ReplaceEntries(m.archive.Inherited, slices.Collect(maps.Keys(answered)), archived.Inherited)
 		m.archive.ExpiredBefore = archived.ExpiredBefore // The catalog keeps the earlier entries.
 	}
 	view.Archived, view.ArchivedCameras = m.archive.Spans, feed.cameras

@@ -62,6 +62,8 @@ type archiveState struct {
 	archive.Inventory
 	// replacesCopies is set if an archived frame needs no copy on a node.
 	replacesCopies bool
+	// awaitsTakeOver is set while Inherited may have spans.
+	awaitsTakeOver bool
 	outside        outsideCopies
 }
 
@@ -120,6 +122,9 @@ func compareCameras(
 		}
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
+			if inherited := archived.Inherited[camera]; len(inherited) > 0 {
+				c.replaced = slices.Clone(c.replaced).Remove(inherited...)
+			}
 		}
 		if c.received = archived.outside.Received[camera]; len(c.received) > 0 {
 			c.replaced = slices.Clone(c.replaced).Add(archived.outside.Replicated[camera]...)

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package recording
 
 import (
@@ -14,7 +12,8 @@ import (
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-func TestKnownIssueRepairCopiesInheritedFootageBeforeATakeOver(t *testing.T) {
+func TestRepairCopiesInheritedFootageBeforeATakeOver(t *testing.T) {
+	t.Parallel()
 	shared, stream := &buckettest.Memory{}, storetest.NewStream(1)
 	original := startCluster(t, 2, Config{})
 	original.storeFrames(stream.Frames(0, 20), 0, 1)
@@ -36,5 +35,8 @@ func TestKnownIssueRepairCopiesInheritedFootageBeforeATakeOver(t *testing.T) {
 	restored.stopNode(1)
 	restored.restartNode(1, vfs.NewMem())
 	restored.waitForArchive(isInherited)
-	require.Equal(t, [2]int{2, 2}, restored.countCopies(stream, 0, 20))
+	restored.waitUntil("the footage has two copies", func() bool { return restored.countCopies(stream, 0, 20) == [2]int{2, 2} })
+
+	require.NoError(t, restored.nodes[0].TakeOverArchive(t.Context()))
+	restored.evictAll()
 }
