@@ -11,7 +11,7 @@ import (
 )
 
 func TestEveryTimelineStateHasALabel(t *testing.T) {
-	source, err := os.ReadFile("../../internal/recording/types.go")
+	source, err := os.ReadFile("../../internal/recording/footage/state.go")
 	require.NoError(t, err)
 	var states []string
 	for _, match := range regexp.MustCompile(` State = "(\w+)"`).FindAllSubmatch(source, -1) {
