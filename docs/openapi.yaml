@@ -468,6 +468,7 @@ paths:
         - $ref: "#/components/parameters/query.end"
         - $ref: "#/components/parameters/query.track"
         - $ref: "#/components/parameters/query.tracks"
+        - $ref: "#/components/parameters/query.keyframes_only"
       responses:
         "200":
           content:
@@ -504,6 +505,23 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Replace a camera's stream key, revoked or not.
       x-role: administrator
+  /api/v1/cameras/{id}/snapshots:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Snapshot"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Record in the audit log that the caller saves a picture as a file.
+      x-role: viewer
   /api/v1/cameras/{id}/source:
     patch:
       parameters:
@@ -536,6 +554,20 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Talk to a unit, in Opus over a WebSocket. See docs/talk.md.
       x-role: dispatcher
+  /api/v1/cameras/{id}/thumbnail:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.time"
+      responses:
+        "200":
+          content:
+            application/vnd.fieldcam.replay.v1: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return a replay stream with the recorded keyframe at or before a time, if there is one.
+      x-role: viewer
   /api/v1/cameras/{id}/timeline:
     get:
       parameters:
@@ -969,6 +1001,43 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Release a legal hold.
       x-role: supervisor
+  /api/v1/layouts:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/query.name"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Delete the caller's layout of a name.
+      x-role: viewer
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/LayoutList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the caller's saved layouts.
+      x-role: viewer
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Layout"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Save a layout, or replace the one of that name.
+      x-role: viewer
   /api/v1/live:
     get:
       responses:
@@ -1931,6 +2000,12 @@ components:
       name: is_start
       schema:
         type: boolean
+    query.keyframes_only:
+      description: With true, the pictures between keyframes and the positions are left out.
+      in: query
+      name: keyframes_only
+      schema:
+        type: string
     query.kind:
       description: Only events of this kind.
       in: query
@@ -1971,7 +2046,7 @@ components:
       schema:
         type: string
     query.name:
-      description: The whole camera name, in any letter case.
+      description: The whole name of a camera or a layout, in any letter case.
       in: query
       name: name
       schema:
@@ -2107,6 +2182,12 @@ components:
       description: Only events that contain this text, in any letter case.
       in: query
       name: text
+      schema:
+        type: string
+    query.time:
+      description: An RFC 3339 time.
+      in: query
+      name: time
       schema:
         type: string
     query.track:
@@ -3413,6 +3494,29 @@ components:
         - name
         - reason
       type: object
+    Layout:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+        enlarged:
+          type: integer
+        name:
+          type: string
+      required:
+        - name
+        - cameras
+      type: object
+    LayoutList:
+      properties:
+        layouts:
+          items:
+            $ref: "#/components/schemas/Layout"
+          type: array
+      required:
+        - layouts
+      type: object
     Link:
       properties:
         estimated_bytes:
@@ -4152,6 +4256,17 @@ components:
           type: string
         username:
           type: string
+      type: object
+    Snapshot:
+      properties:
+        sha256:
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - time
+        - sha256
       type: object
     SourceUpdate:
       properties:

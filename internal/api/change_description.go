@@ -48,6 +48,8 @@ var keysByAction = map[string]string{
 	"gateway.revoke":     registry.KeyPrefix,
 	createShareAction:    auth.ShareLinkKeyPrefix,
 	revokeShareAction:    auth.ShareLinkKeyPrefix,
+	saveLayoutAction:     layoutKeys,
+	deleteLayoutAction:   layoutKeys,
 	addOriginAction:      originKeys,
 	removeOriginAction:   originKeys,
 	"hold.add":           holdKeys,

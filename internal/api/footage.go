@@ -58,6 +58,7 @@ func describeGap(gap footage.Gap) client.ReplayGap {
 
 func (s *Server) replayFootage(c *call) error {
 	period, tracks, series, codecs := c.query.readPeriod(), c.query.readTracks(), c.query.readSeries(), c.readVideoCodecs()
+	isKeyframesOnly := c.query.readBool("keyframes_only")
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return err
@@ -91,6 +92,9 @@ func (s *Server) replayFootage(c *call) error {
 			continue
 		}
 		if item.Gap == nil && !markers[item.Frame.Sequence.Series()].SelectFrame(&item.Frame, period.End) {
+			continue
+		}
+		if isKeyframesOnly && item.Gap == nil && !item.Frame.IsKeyframe() {
 			continue
 		}
 		hasFetched = hasFetched || item.Gap != nil && c.fetchReplayedFootage(camera.ID, period, *item.Gap)

@@ -51,6 +51,7 @@ type Server struct {
 	// oidc is nil unless single sign-on is configured.
 	oidc           *auth.OIDC
 	origins        *control.Table[listedOrigin]
+	layouts        *control.Table[[]savedLayout]
 	httpServer     *http.Server
 	streams        streamSet
 	searchSeries   positionaudit.SeriesSet
@@ -94,6 +95,7 @@ func New(config Config) (*Server, error) {
 		}
 	}
 	s.origins = control.NewTable(control.TableConfig[listedOrigin]{Store: config.Store, Schema: originSchema, Logger: config.Logger})
+	s.layouts = control.NewTable(control.TableConfig[[]savedLayout]{Store: config.Store, Schema: layoutSchema, Logger: config.Logger})
 	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
 	mux := s.newMux()
 	s.acceptForwardedRequests(mux)
@@ -147,6 +149,7 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 func (s *Server) Run(ctx context.Context) error {
 	defer s.auth.Close()
 	defer s.origins.Close()
+	defer s.layouts.Close()
 	defer s.Store.Watch("", s.revisions.addUpdate)()
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup

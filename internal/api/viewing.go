@@ -45,10 +45,15 @@ func (c *call) auditReplay(camera *fleet.Camera, period media.TimeRange) (end fu
 	case len(playerID) > maxPlayerIDLength:
 		return nil, apierror.Errorf(apierror.Invalid, "player has %d bytes, more than the limit of %d", len(playerID), maxPlayerIDLength)
 	default:
-		s, view := c.server, &stream{principal: c.principal, cameras: []media.CameraID{camera.ID}}
-		s.Audit.ContinueReplay(c.newEvent(action, camera, ""), playerID, period, formatPeriod, func() bool { return s.checkStreamAccess(view) == nil })
+		c.server.Audit.ContinueReplay(c.newEvent(action, camera, ""), playerID, period, formatPeriod, c.newAccessCheck(camera.ID))
 		return func() {}, nil
 	}
+}
+
+// newAccessCheck returns a function that reports whether the caller may still see camera. It does not keep c.
+func (c *call) newAccessCheck(camera media.CameraID) func() bool {
+	s, view := c.server, &stream{principal: c.principal, cameras: []media.CameraID{camera}}
+	return func() bool { return s.checkStreamAccess(view) == nil }
 }
 
 func (s *Server) endReplayView(c *call) (noContent, error) {

@@ -20,6 +20,7 @@ var RestoreRules = restore.Rules{GuardOps: []control.Op{retention.LastHoldSchema
 	"api/key-claims/":      {Merge: control.MergeUnion},
 	"api/pending-events/":  {Merge: control.MergeUnion},
 	"api/last-changes/":    {},
+	"api/layouts/":         {},
 	"api/origins/":         {Merge: control.MergeGrants("api/origins/", "Origin %q"), MergesQuarantined: true},
 	"auth/share-links/":    {Advance: dropEntry},
 	"archive/head":         {Advance: archive.AdvanceForRestore, Merge: archive.MergeHeads},

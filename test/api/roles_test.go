@@ -65,6 +65,11 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/{id}/whep", "", viewer, 409, 404}, // The node has no WebRTC port.
 	{"PATCH /api/v1/whep-sessions/{session}", "", viewer, 204, 204},
 	{"DELETE /api/v1/whep-sessions/{session}", "", viewer, 404, 404},
+	{"GET /api/v1/cameras/{id}/thumbnail", "?time=2027-01-01T00:00:00Z", viewer, 200, 404},
+	{"POST /api/v1/cameras/{id}/snapshots", ` {"time":"2027-01-01T00:00:00Z","sha256":"` + strings.Repeat("0", 64) + `"}`, viewer, 204, 404},
+	{"POST /api/v1/layouts", ` {"name":"Day","cameras":[1]}`, viewer, 204, 404},
+	{"GET /api/v1/layouts", "", viewer, 200, 200},
+	{"DELETE /api/v1/layouts", "?name=day", viewer, 204, 404},
 	{"GET /api/v1/camera-view", "", viewer, 426, 426},
 	{"GET /api/v1/cameras/{id}/talk", "", client.RoleDispatcher, 426, 404},
 	{"GET /api/v1/cameras/{id}", "", viewer, 200, 404},

@@ -164,7 +164,7 @@ test("the bookmark form saves a note that is corrected after a lost response", a
 
 test("Watch adds the camera to a full wall, and its tile, list row and map marker show the alert", async (t) => {
   const page = await openTestPage(t, browser);
-  await signInWithLink(page, cluster, `/?cameras=${idleCameras.slice(0, 16).map(({ id }) => id)}`);
+  await signInWithLink(page, cluster, `/?cameras=${idleCameras.slice(0, 64).map(({ id }) => id)}`);
   await page.getByLabel("Search cameras").fill("Unit 216");
   const hasAlertColor = () => page.locator(".map canvas").evaluate((canvas) => {
     const alertColor = 0xff2a16c4; // --alert as little-endian RGBA
@@ -173,7 +173,7 @@ test("Watch adds the camera to a full wall, and its tile, list row and map marke
   const alert = await raiseAlert(t, 6, "Crash");
   await findRow(page, "Crash").getByRole("button", { name: "Watch" }).click();
   assert.equal(await page.locator(".tile.selected").getAttribute("data-camera"), "6");
-  assert.equal(await page.locator(".tile").count(), 16);
+  assert.equal(await page.locator(".tile").count(), 64);
   const badges = [page.locator(".tile.selected"), page.getByRole("listbox")].map((parent) => parent.getByText("Alert", { exact: true }));
   for (const badge of badges) await badge.waitFor();
   assert.ok(await isTopmost(badges[0]), "the tile's badge is covered");

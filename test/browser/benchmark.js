@@ -1,6 +1,6 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [weak] [views] [recordings] [map] [alerts] [--minutes 10]
-// --minutes is the duration of wall and weak, and the length of the footage of recordings.
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [weak] [tiles] [views] [recordings] [map] [alerts] [--minutes 10]
+// --minutes is the duration of wall, weak and tiles, and the length of the footage of recordings.
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { measureAlerts } from "./alert-benchmark.js";
@@ -11,12 +11,12 @@ import { Tile } from "./harness/tile.js";
 import { printResult } from "./harness/timing.js";
 import { measureMap } from "./map-benchmark.js";
 import { measureRecordings, measureViews } from "./view-benchmarks.js";
-import { measureWeakLinks, observeWall } from "./wall-benchmark.js";
+import { measureLargeWalls, measureWeakLinks, observeWall } from "./wall-benchmark.js";
 
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
 const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, weak: measureWeakLinks, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, weak: measureWeakLinks, tiles: measureLargeWalls, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {

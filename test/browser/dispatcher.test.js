@@ -82,9 +82,9 @@ test("the keyboard controls the wall, and the URL holds it", async (t) => {
   await page.keyboard.press("?");
   await page.getByRole("dialog").getByText("Back to live").waitFor();
 
-  await page.goto(`${cluster.addresses[0]}/?cameras=99999,${Array.from({ length: 20 }, (_, index) => 100 + index)}`);
-  await page.getByText("The wall holds 16 feeds").waitFor();
-  assert.equal(await page.locator(".tile").count(), 16);
+  await page.goto(`${cluster.addresses[0]}/?cameras=99999,${Array.from({ length: 70 }, (_, index) => 100 + index)}`);
+  await page.getByText("The wall holds 64 feeds").waitFor();
+  assert.equal(await page.locator(".tile").count(), 64);
   await new Tile(page, 99999).waitForMark("offline");
 });
 

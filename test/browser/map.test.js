@@ -239,20 +239,20 @@ test("a note's characters that would reorder text are shown as code points", asy
 test("a search with more matches than the wall holds lists them all", async (t) => {
   const page = await openTestPage(t, browser);
   const time = new Date(positionTime).toISOString();
-  const features = Array.from({ length: 17 }, (_, index) => ({
-    geometry: { coordinates: [INCIDENT.longitude, INCIDENT.latitude + (17 - index) / 10_000] },
+  const features = Array.from({ length: 65 }, (_, index) => ({
+    geometry: { coordinates: [INCIDENT.longitude, INCIDENT.latitude + (65 - index) / 40_000] },
     properties: { camera: index + 1, name: `Car ${index + 1}`, time, closest_time: time, closest_distance_m: index },
   }));
   await page.route(/radius_m/, (route) => route.fulfill({ json: { features } }));
   await signInWithLink(page, cluster, `/?time=${time}&paused`);
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Who was here then?" }).click();
-  await page.getByText("17 cameras within 300 m").waitFor();
+  await page.getByText("65 cameras within 300 m").waitFor();
   const listWallIds = async () => (await readUrl(page)).searchParams.get("cameras").split(",").map(Number);
-  assert.deepEqual(await listWallIds(), features.slice(0, 16).map(({ properties }) => properties.camera));
-  assert.equal((await listResults(page)).length, 17);
-  await page.getByRole("button", { name: "Car 17" }).click();
-  assert.equal((await listWallIds()).at(-1), 17);
+  assert.deepEqual(await listWallIds(), features.slice(0, 64).map(({ properties }) => properties.camera));
+  assert.equal((await listResults(page)).length, 65);
+  await page.getByRole("button", { name: "Car 65" }).click();
+  assert.equal((await listWallIds()).at(-1), 65);
 });
 
 test("a search names the cameras whose positions await upload, in the console and the CLI", async (t) => {

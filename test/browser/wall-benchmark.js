@@ -1,12 +1,14 @@
 // The smoothness and cost of a wall of live feeds.
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { signInWithLink } from "./harness/browser.js";
 import { runCommand } from "./harness/cluster.js";
+import { HD_STREAMS, readScenario, startFleet, writeFleet } from "./harness/fleet.js";
 import { printResult } from "./harness/timing.js";
 
 const WEAK_FEED_COUNT = 9;
+const LARGE_WALL_TILE_COUNTS = [36, 64];
 const WARMUP_MS = 5000;
 const FREEZE_THRESHOLD_MS = 200;
 
@@ -54,25 +56,14 @@ export async function observeWall(page, durationMs) {
   return { ages, details };
 }
 
-function encodeStream(path, size, frameRate, kbps) {
-  return runCommand("ffmpeg", [
-    "-f", "lavfi", "-i", `testsrc2=size=${size}:rate=${frameRate}:duration=12`, "-c:v", "libx264", "-preset", "veryfast", "-bf", 0,
-    "-threads", 2, "-b:v", `${kbps}k`, "-x264-params", `keyint=${2 * frameRate}:scenecut=0:aud=1`, path,
-  ]);
-}
-
 /** Shows nine cameras of the weak-coverage scenario, while the simulator runs on the same capacity series. */
 export async function measureWeakLinks({ cluster, page, minuteCount }) {
   const getPath = (name) => join(cluster.directory, name);
-  const scenario = JSON.parse(await readFile(new URL("../../scenarios/weak-coverage.json", import.meta.url)));
+  const scenario = await readScenario("weak-coverage");
   Object.assign(scenario, { warmup_s: WARMUP_MS / 1000, duration_s: 60 * minuteCount });
   Object.assign(scenario.cameras[0], { group: "weak", count: WEAK_FEED_COUNT });
   Object.assign(scenario.viewers[0], { count: 1, feeds: WEAK_FEED_COUNT });
-  await Promise.all([
-    writeFile(getPath("fleet.json"), JSON.stringify(scenario)),
-    encodeStream(getPath("main.h264"), "1280x720", 30, 1500),
-    encodeStream(getPath("low.h264"), "640x360", 15, 250),
-  ]);
+  await writeFleet(cluster, scenario, HD_STREAMS);
   const observeFleet = async () => {
     await cluster.callMethod("startFleet");
     const warmup = setTimeout(WARMUP_MS);
@@ -83,4 +74,34 @@ export async function measureWeakLinks({ cluster, page, minuteCount }) {
   const [{ ages, details }] = await Promise.all([observeFleet(), runCommand(cluster.binary, ["sim", getPath("fleet.json"), "--report", getPath("report.json")])]);
   const { live } = JSON.parse(await readFile(getPath("report.json")));
   printResult("upper bound on capture to draw, nine 720p feeds on weak links", ages, { ...details, simulator_frozen_percent: roundFigure(100 * live.frozen_ratio) });
+}
+
+/** Returns the shares of the time for which the tiles were marked live, and showed the low rate. */
+function observeMarks(page, durationMs) {
+  return page.evaluate(async (duration) => {
+    const tiles = [...document.querySelectorAll(".tile")];
+    const totals = { time: 0, live: 0, low: 0 };
+    // A sample stands for the time since the previous one, and is not live if a blocked page took it late.
+    for (let sampledAt = performance.now(); totals.time < duration;) {
+      await new Promise((resolve) => window.setTimeout(resolve, 100));
+      const interval = performance.now() - sampledAt;
+      sampledAt += interval;
+      totals.time += interval;
+      totals.live += Math.min(interval, 250) * tiles.filter((tile) => tile.dataset.mark === "live").length / tiles.length;
+      totals.low += interval * tiles.filter((tile) => tile.querySelector(".quality").textContent === "low quality").length / tiles.length;
+    }
+    return { live_percent: Number((100 * totals.live / totals.time).toFixed(3)), low_rate_percent: Number((100 * totals.low / totals.time).toFixed(1)) };
+  }, durationMs);
+}
+
+/** Shows walls of 36 and of 64 cameras, which send 720p and a 360p low rate over the links of three-modems. */
+export async function measureLargeWalls({ cluster, page, minuteCount }) {
+  const cameraIds = await startFleet(cluster, Math.max(...LARGE_WALL_TILE_COUNTS), HD_STREAMS);
+  for (const tileCount of LARGE_WALL_TILE_COUNTS) {
+    await signInWithLink(page, cluster, `/?cameras=${cameraIds.slice(0, tileCount)}`);
+    if (await page.locator(".map").isVisible()) await page.keyboard.press("p");
+    await setTimeout(2 * WARMUP_MS);
+    const [{ ages, details }, marks] = await Promise.all([observeWall(page, 60_000 * minuteCount), observeMarks(page, 60_000 * minuteCount)]);
+    printResult(`upper bound on capture to draw, ${tileCount} tiles`, ages, { ...marks, ...details });
+  }
 }

@@ -15,6 +15,7 @@ import { openKeyboardHelp } from "./keyboard.js";
 import { findNearestRecorded } from "./nearest-recorded.js";
 import { SPEEDS } from "./playback.js";
 import { MAX_REPLAY_LAG_MS } from "./replay-feed.js";
+import { openLayoutDialog } from "./saved-layouts.js";
 import { createViewLink } from "./view-url.js";
 
 /** @import { Model } from "./console.js" */
@@ -31,6 +32,7 @@ import { createViewLink } from "./view-url.js";
  */
 
 const NEAREST_CAMERA_COUNT = 3;
+const ZOOM_STEP_LEVELS = 0.5;
 /** A pause stops at the selected feed's picture, unless that is more than this behind the wall. */
 const MAX_PAUSE_OFFSET_MS = 5000;
 /** With no selection on the timeline, an export extends this far to both sides of the wall's time. */
@@ -120,6 +122,11 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, isSupervi
     toggleLowestDelay: defineCommand("Lowest delay, less smooth", "d", () => model.playback.toggleLowestDelay(layout.selectedId)),
     toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
     toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
+    zoomIn: defineCommand("Zoom into the picture", "i", () => wall.getSelectedTile()?.zoom.zoomBy(ZOOM_STEP_LEVELS)),
+    zoomOut: defineCommand("Zoom out of the picture", "o", () => wall.getSelectedTile()?.zoom.zoomBy(-ZOOM_STEP_LEVELS)),
+    resetZoom: defineCommand("Show the whole picture", "0", () => wall.getSelectedTile()?.zoom.reset()),
+    saveSnapshot: defineCommand("Save a snapshot", "g", () => wall.getSelectedTile()?.saveSnapshot()),
+    openLayouts: defineCommand("Saved layouts", "y", () => openLayoutDialog(model)),
     toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullScreen("feed")),
     toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullScreen("wall")),
     removeFeed: defineCommand("Remove the feed", "x", () => layout.removeCamera(layout.selectedId)),

@@ -52,7 +52,7 @@ export function createControls({ playback }, commands, talkButton) {
       createCommandButton("stepForward", commands.stepForward), createCommandButton("forward", commands.advance, "30 s"),
       speedSelect, createTimeForm(playback), liveButton),
     createElement("div", { className: "row" },
-      talkButton, createCommandButton("bookmark", commands.addBookmark),
+      talkButton, createCommandButton("grid", commands.openLayouts), createCommandButton("bookmark", commands.addBookmark),
       createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("share", commands.shareCameras, "Share"),
       createCommandButton("download", commands.exportVideo, "Export"),
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));

@@ -27,7 +27,7 @@ export function openExportDialog(cameras, initialRange) {
   const submitButton = createElement("button", { className: "primary" }, "Download");
   const waitButton = createElement("button", { hidden: true }, "Fetch and download");
   const form = createElement("form", { className: "stack" },
-    createElement("fieldset", { className: "columns" }, createElement("legend", {}, "Cameras"),
+    createElement("fieldset", { className: "columns camera-choice" }, createElement("legend", {}, "Cameras"),
       ...checkboxes.map((checkbox, index) => createElement("label", { className: "inline" },
         checkbox, setCameraName(createElement("span"), cameras[index].name)))),
     createElement("div", { className: "columns" },

@@ -6,8 +6,19 @@ import { DECODABLE_CODECS } from "../player/codecs.js";
  * @property {"live" | "degraded" | "offline" | "replay"} mark
  * @property {string} warning Why the picture is not the expected one, or empty.
  * @property {string} detail
+ * @property {boolean} [isKeyframesOnly] The feed leaves out the pictures between keyframes, to save decoding time.
  * @property {number} [liveUntil] Of a live mark: the time on readClock() by which it must be gone, unless a newer picture is drawn.
  */
+
+/**
+ * @typedef {object} FeedOptions
+ * @property {boolean} isAudible
+ * @property {boolean} hasLowestDelay
+ * @property {import("./tile-size.js").PictureSize} size
+ */
+
+/** The age up to which the picture of a feed of keyframes needs no warning beside its mark. */
+export const MAX_KEYFRAME_AGE_MS = 10_000;
 
 export const UNSUPPORTED_CODEC_MESSAGE = DECODABLE_CODECS.includes("h265")
   ? "This browser cannot decode this camera's H.265 profile or size. Have the camera set to H.265 Main, 8-bit 4:2:0, or to H.264."

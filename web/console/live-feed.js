@@ -2,7 +2,7 @@ import { readClock } from "../lib/clock.js";
 import { formatCount, formatDuration } from "../lib/format.js";
 import { DecoderBudget, DecoderLoad } from "../player/decoder-load.js";
 import { LivePlayout } from "../player/live-playout.js";
-import { describeDecodingError, describeSound, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
+import { describeDecodingError, describeSound, MAX_KEYFRAME_AGE_MS, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
 
 /** @import { Frame } from "../stream/records.js" */
 
@@ -23,6 +23,8 @@ export class LiveFeed {
   #viewer;
   #player;
   #subscription;
+  /** @type {import("./tile-size.js").PictureSize} */
+  #size = "large";
   #decoderLoad = new DecoderLoad(decoderBudget);
   #playout = new LivePlayout((frame) => this.#submitFrame(frame));
 
@@ -38,7 +40,7 @@ export class LiveFeed {
     player.onPicture = (picture) => {
       this.#playout.recordDrawDuration(readClock() - (picture.submittedAt ?? Infinity));
       this.#decoderLoad.recordPicture(readClock(), picture);
-      viewer.setOptions(this.#subscription, { isDecoderLimited: this.#decoderLoad.isLimited });
+      this.#chooseVideo();
     };
     this.#subscription = viewer.subscribe(cameraId, (frame) => this.#playout.addFrame(frame));
     player.onCodecsChange = () => viewer.setOptions(this.#subscription, { codecs: player.codecs });
@@ -50,11 +52,10 @@ export class LiveFeed {
     return this.#subscription.endReason !== "";
   }
 
-  /**
-   * @param {boolean} isAudible
-   * @param {boolean} hasLowestDelay
-   */
-  followPlayback(isAudible, hasLowestDelay) {
+  /** @param {import("./feeds.js").FeedOptions} options */
+  followPlayback({ isAudible, hasLowestDelay, size }) {
+    this.#size = size;
+    this.#chooseVideo();
     this.#playout.setOptions({ isAudible, hasLowestDelay });
     this.#viewer.setOptions(this.#subscription, { hasAudio: isAudible });
   }
@@ -70,6 +71,9 @@ export class LiveFeed {
     const age = Math.max(0, readClock() - earliestCapture);
     const sound = describeSound(this.#playout.audio);
     const gaps = formatCount(gapCount, "gap");
+    const { isKeyframesOnly } = this.#subscription.options;
+    // Such a feed would be live for a moment after each keyframe, so its mark would flash.
+    if (isKeyframesOnly && age <= MAX_KEYFRAME_AGE_MS && !isOffline && !document.hidden) return { mark: "degraded", warning: "", detail: sound + gaps, isKeyframesOnly };
     if (age <= MAX_LIVE_AGE_MS && !document.hidden) {
       const detail = `${hasUnsupportedCodec ? "No H.265 decoder · " : ""}${sound}Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`;
       return { mark: "live", warning: "", detail, liveUntil: earliestCapture + MARK_EXPIRY_AGE_MS };
@@ -85,6 +89,15 @@ export class LiveFeed {
     this.#player.onPicture = this.#player.onCodecsChange = undefined;
     this.#playout.close();
     this.#viewer.unsubscribe(this.#subscription);
+  }
+
+  /** A small picture takes the low rate. If the camera has none, and this computer is too slow for its main video, it takes keyframes. */
+  #chooseVideo() {
+    const { isLimited } = this.#decoderLoad;
+    this.#viewer.setOptions(this.#subscription, {
+      isDecoderLimited: isLimited || this.#size !== "large",
+      isKeyframesOnly: this.#size === "hidden" || (this.#size === "small" && isLimited && !this.#subscription.isOnLowRate),
+    });
   }
 
   /** @param {Frame} frame */

@@ -3,7 +3,7 @@ import { AudioPlayer } from "../player/audio-player.js";
 import { SpeechPlayer } from "../player/speech-player.js";
 import { findEntryIndex, FrameBuffer } from "../stream/frame-buffer.js";
 import { COMMIT_MARGIN_MS, REORDER_MARGIN_MS, ReplayReader } from "../stream/replay-reader.js";
-import { describeDecodingError, describeSound, RECORDING_STATE_LABELS, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
+import { describeDecodingError, describeSound, MAX_KEYFRAME_AGE_MS, RECORDING_STATE_LABELS, UNSUPPORTED_CODEC_MESSAGE } from "./feeds.js";
 
 /** @import { Frame } from "../stream/records.js" */
 
@@ -47,20 +47,22 @@ export class ReplayFeed {
    * @param {import("./tile-feed.js").FeedModel} model
    * @param {number} cameraId
    * @param {import("../player/player.js").Player} player
+   * @param {boolean} isKeyframesOnly
    */
-  constructor(model, cameraId, player) {
+  constructor(model, cameraId, player, isKeyframesOnly) {
+    this.isKeyframesOnly = isKeyframesOnly;
     this.#model = model;
     this.#cameraId = cameraId;
     this.#player = player;
     this.#restartPlayer();
     this.#reader = this.#openReader();
     if (this.#isNearPresent()) this.#subscription = model.viewer?.subscribe(cameraId, (frame) => this.#addFrames([frame]));
-    if (this.#subscription) model.viewer?.setOptions(this.#subscription, { codecs: player.codecs });
+    if (this.#subscription) model.viewer?.setOptions(this.#subscription, { codecs: player.codecs, isKeyframesOnly });
     player.onCodecsChange = () => this.#followCodecs();
   }
 
-  /** @param {boolean} isAudible */
-  followPlayback(isAudible) {
+  /** @param {import("./feeds.js").FeedOptions} options */
+  followPlayback({ isAudible }) {
     const { playback, viewer } = this.#model;
     const hasAudio = isAudible && playback.speed === 1;
     if (hasAudio !== (this.#audio !== undefined)) {
@@ -89,12 +91,12 @@ export class ReplayFeed {
     const lag = playback.getTime() - (this.#player.picture?.time ?? -Infinity);
     const cause = GAP_LABELS[gapReason] || errorMessage || describeDecodingError(this.#player);
     const isSeeking = readClock() - this.#startedAt <= SEEK_WARNING_DELAY_MS;
-    const isLate = !isSeeking && lag > MAX_REPLAY_LAG_MS * (cause ? 1 : Math.max(playback.speed, 1));
+    const isLate = !isSeeking && lag > (this.isKeyframesOnly ? MAX_KEYFRAME_AGE_MS : MAX_REPLAY_LAG_MS) * (cause ? 1 : Math.max(playback.speed, 1));
     // Near the present the live subscription has sound that the disks lack.
     const sound = audioGapReason && !this.#audio?.isPlaying ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);
     const isMuted = playback.audibleId === this.#cameraId && playback.speed !== 1;
     const detail = playback.isPaused ? "Paused" : `${isMuted ? "No sound at " : this.#speech?.isPlaying ? "Dispatcher talking · " : sound}${playback.speed}× speed`;
-    return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail };
+    return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail, isKeyframesOnly: this.isKeyframesOnly };
   }
 
   close() {
@@ -125,6 +127,7 @@ export class ReplayFeed {
       position: this.#model.playback.getTime(),
       hasAudio: this.#audio !== undefined,
       codecs: this.#player.codecs,
+      isKeyframesOnly: this.isKeyframesOnly,
       period: this.#model.playback.period,
       onFrames: (frames) => this.#addFrames(frames),
     });

@@ -3,10 +3,16 @@ import { Player } from "../player/player.js";
 import { LiveFeed } from "./live-feed.js";
 import { MarkExpiry } from "./mark-expiry.js";
 import { ReplayFeed } from "./replay-feed.js";
+import { TileSize } from "./tile-size.js";
+import { Zoom } from "./zoom.js";
+
+/** A recording has the low rate only where the main video is missing, so on a fuller wall the small tiles replay keyframes. */
+const MAX_FULL_REPLAY_COUNT = 16;
 
 /**
  * @typedef {object} FeedModel The part of a page's state that its feeds follow.
  * @property {import("./playback.js").Playback} playback
+ * @property {{cameraIds: number[]}} [layout]
  * @property {import("../stream/live-viewer.js").LiveViewer} [viewer] Absent on a page that only replays.
  */
 
@@ -25,6 +31,10 @@ export class TileFeed {
   player = new Player(this.canvas);
   markElements = [this.#mark, this.#markExpiry.element];
   pictureElement = createElement("div", { className: "tile-picture" }, this.canvas, this.#warning);
+  zoom = new Zoom(this.pictureElement, this.canvas);
+  #tileSize = new TileSize(this.pictureElement, () => this.#followSize());
+  /** @type {import("./tile-size.js").PictureSize} */
+  #size = "large";
 
   /**
    * @param {number} cameraId
@@ -45,13 +55,14 @@ export class TileFeed {
   }
 
   getStatus() {
+    this.#followSize(); // The zoom and the page's visibility may have changed it.
     return this.#feed.getStatus();
   }
 
   followPlayback() {
     const { seekCount, audibleId, lowestDelayIds } = this.#model.playback;
-    if (this.#seekCount !== seekCount) return this.reopen();
-    this.#feed.followPlayback(audibleId === this.#cameraId, lowestDelayIds.has(this.#cameraId));
+    if (this.#seekCount !== seekCount || (this.#feed instanceof ReplayFeed && this.#feed.isKeyframesOnly !== this.#replaysKeyframes())) return this.reopen();
+    this.#feed.followPlayback({ isAudible: audibleId === this.#cameraId, hasLowestDelay: lowestDelayIds.has(this.#cameraId), size: this.#size });
   }
 
   reopen() {
@@ -80,11 +91,25 @@ export class TileFeed {
     if (this.#model.playback.audibleId === this.#cameraId) this.#model.playback.toggleSound(this.#cameraId);
     this.#feed.close();
     this.player.close();
+    this.#tileSize.close();
     this.#markExpiry.setDeadline(Infinity);
+  }
+
+  #followSize() {
+    const previous = this.#size;
+    this.#size = this.#tileSize.getSize(this.zoom.scale);
+    if (this.#size !== previous) this.followPlayback();
+  }
+
+  /** A pause shows every visible tile's exact picture. */
+  #replaysKeyframes() {
+    const { playback, layout } = this.#model;
+    return (layout?.cameraIds.length ?? 0) > MAX_FULL_REPLAY_COUNT && this.#size !== "large" && (!playback.isPaused || this.#size === "hidden");
   }
 
   #openFeed() {
     const { playback, viewer } = this.#model;
-    return viewer && playback.position === undefined ? new LiveFeed(viewer, this.#cameraId, this.player) : new ReplayFeed(this.#model, this.#cameraId, this.player);
+    if (viewer && playback.position === undefined) return new LiveFeed(viewer, this.#cameraId, this.player);
+    return new ReplayFeed(this.#model, this.#cameraId, this.player, this.#replaysKeyframes());
   }
 }

@@ -6,10 +6,11 @@ import { openCallerDialog } from "./caller-link.js";
 import { describeCause } from "./camera-state.js";
 import { createCommandButton } from "./controls.js";
 import { LinkCharts } from "./link-charts.js";
+import { saveSnapshot } from "./snapshot.js";
 import { TileFeed } from "./tile-feed.js";
 
 /**
- * @typedef {"toggleSound" | "toggleLowestDelay" | "addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed" | "listShareLinks"} TileCommandName
+ * @typedef {"toggleSound" | "toggleLowestDelay" | "addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed" | "listShareLinks" | "saveSnapshot"} TileCommandName
  * @typedef {Record<TileCommandName, import("./commands.js").Command>} TileCommands
  */
 
@@ -69,7 +70,7 @@ export class Tile {
     this.#delayButton.classList.add("live-only");
     this.#callerButton.onclick = () => openCallerDialog(model, cameraId);
     const buttons = createElement("div", { className: "tile-buttons" },
-      createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
+      createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts), createCommandButton("camera", commands.saveSnapshot),
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
       createCommandButton("close", commands.removeFeed));
     this.element.append(
@@ -81,6 +82,14 @@ export class Tile {
     ignoreRevealingTap(this.element, buttons);
     this.followPlayback();
     this.renderStatus();
+  }
+
+  get zoom() {
+    return this.#feed.zoom;
+  }
+
+  saveSnapshot() {
+    return saveSnapshot({ id: this.#cameraId, name: this.#model.directory.getName(this.#cameraId) }, this.#feed.player);
   }
 
   /** Returns the time of the picture on the screen, if there is one. */
@@ -113,7 +122,7 @@ export class Tile {
     this.element.classList.toggle("is-idle", callStage !== "");
     this.#callerButton.toggleAttribute("hidden", !camera?.caller || Boolean(camera.caller.ended_at));
     setText(this.#callerButton, camera?.caller?.bound ? "End…" : "Link…");
-    const qualifiers = [mark === "live" && camera?.source_delay_unknown && "delay not known", picture?.isLowRate && "low quality"].filter(Boolean);
+    const qualifiers = [mark === "live" && camera?.source_delay_unknown && "delay not known", status.isKeyframesOnly ? "keyframes" : picture?.isLowRate && "low quality"].filter(Boolean);
     this.#quality.toggleAttribute("hidden", qualifiers.length === 0);
     setText(this.#quality, qualifiers.join(" · "));
     setCameraName(this.#name, this.#model.directory.getName(this.#cameraId), this.#model.directory.listWallNames());
@@ -133,7 +142,7 @@ export class Tile {
   toggleCharts() {
     this.#charts?.close();
     this.#charts = this.#charts ? undefined : new LinkCharts(this.#cameraId);
-    if (this.#charts) this.#feed.canvas.after(this.#charts.element);
+    if (this.#charts) this.#feed.zoom.button.before(this.#charts.element);
   }
 
   close() {

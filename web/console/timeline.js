@@ -9,6 +9,7 @@ import { COMMIT_MARGIN_MS } from "../stream/replay-reader.js";
 import { describeCause } from "./camera-state.js";
 import { RECORDING_STATE_LABELS } from "./feeds.js";
 import { blurAfterMouseChoice, blurAfterMouseClick } from "./keyboard.js";
+import { Thumbnail } from "./thumbnail.js";
 import { listTicks, SCALES } from "./timeline-axis.js";
 import { describeUpload } from "./upload-note.js";
 
@@ -48,6 +49,7 @@ export class Timeline {
   #ranges = createElement("div", { className: "timeline-ranges" });
   #selectionBox = createElement("div", { className: "timeline-selection", hidden: true });
   #playhead = createElement("div", { className: "timeline-playhead" });
+  #thumbnail = new Thumbnail();
   #events = createElement("div", { className: "timeline-events" });
   #axis = createElement("div", { className: "timeline-axis", "aria-hidden": "true" });
   #scale = createElement("select", { "aria-label": "Timeline span" }, ...SCALES.map(({ label }) => new Option(label)));
@@ -61,7 +63,10 @@ export class Timeline {
     onpointerdown: (event) => this.#handlePointerDown(event),
     onpointermove: (event) => this.#handlePointerMove(event),
     onpointerup: (event) => this.#handlePointerUp(event),
-    onpointerleave: () => this.#renderSelection(),
+    onpointerleave: () => {
+      this.#thumbnail.hide();
+      this.#renderSelection();
+    },
   }, this.#ranges, this.#selectionBox, this.#playhead);
 
   /** @param {import("./console.js").Model} model */
@@ -69,7 +74,7 @@ export class Timeline {
     this.#model = model;
     this.element = createElement("div", { className: "timeline" },
       createElement("div", { className: "timeline-header" }, this.#title, this.#hint, this.#uploadNote, this.#legend, this.#scale),
-      this.#events, this.#track, this.#axis);
+      this.#thumbnail.element, this.#events, this.#track, this.#axis);
     this.#scale.onchange = () => this.#moveVisibleRange();
     blurAfterMouseChoice(this.#scale);
     model.layout.addObserver(() => this.#followModel());
@@ -83,6 +88,7 @@ export class Timeline {
     const hasCameraChanged = this.#cameraId !== layout.selectedId;
     this.#cameraId = layout.selectedId;
     if (hasCameraChanged) this.#recording = [];
+    if (hasCameraChanged) this.#thumbnail.hide();
     if (hasCameraChanged) this.#showUploadNote("");
     // The range stays while the pointer is down, so that a drag means the times that the user saw.
     if (!this.#dragStart && (time < this.#visible.start || time > this.#visible.end)) this.#moveVisibleRange();
@@ -211,8 +217,10 @@ export class Timeline {
   /** @param {PointerEvent} event */
   #handlePointerMove(event) {
     const time = this.#getPointerTime(event);
+    const state = this.#recording.find(({ start, end }) => start <= time && time < end)?.state;
+    if (state === "saved" || state === "low_rate") this.#thumbnail.show(this.#cameraId, time, (time - this.#visible.start) / (this.#visible.end - this.#visible.start));
+    else this.#thumbnail.hide();
     if (!this.#dragStart) {
-      const state = this.#recording.find(({ start, end }) => start <= time && time < end)?.state;
       const cause = state === "not_uploaded" && describeCause(this.#model.directory.getCamera(this.#cameraId));
       setText(this.#hint, [formatDateTime(time), state && RECORDING_STATE_LABELS[state], cause].filter(Boolean).join(" · "));
     } else if (this.selection || Math.abs(event.clientX - this.#dragStart.clientX) >= DRAG_THRESHOLD) {

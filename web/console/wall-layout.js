@@ -3,7 +3,7 @@ import { showToast } from "../lib/dom.js";
 import { formatCount } from "../lib/format.js";
 import { Observable } from "./observable.js";
 
-const MAX_FEED_COUNT = 16;
+const MAX_FEED_COUNT = 64;
 
 /** Which cameras are on the wall. A camera ID of 0 means none. */
 export class WallLayout extends Observable {

@@ -3,12 +3,14 @@ import { createElement, createSvgElement } from "./dom.js";
 /** Stroked paths on a 24 by 24 grid. */
 const ICON_PATHS = {
   bookmark: "M6 4h12v17l-6-4-6 4z",
+  camera: "M3 8h4l2-3h6l2 3h4v11H3zM9 13a3 3 0 106 0 3 3 0 10-6 0",
   chart: "M5 20v-5M10 20v-9M15 20V8M20 20V4",
   close: "M6 6l12 12M18 6L6 18",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",
   enlarge: "M3 5h18v14H3zM15 5v14M15 12h6",
   forward: "M4 6l8 6-8 6zM13 6l8 6-8 6z",
   fullscreen: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
+  grid: "M4 4h7v7H4zM13 4h7v7h-7zM4 13h7v7H4zM13 13h7v7h-7z",
   keyboard: "M2 6h20v12H2zM6 10h.1M10 10h.1M14 10h.1M18 10h.1M8 14h8",
   lightning: "M13 3L5 14h6l-1 7 8-11h-6z",
   link: "M9 15l6-6M11 6l1-1a4.9 4.9 0 017 7l-1 1M13 18l-1 1a4.9 4.9 0 01-7-7l1-1",

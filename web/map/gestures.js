@@ -12,30 +12,7 @@ const KEY_PAN_DISTANCE = 80;
  * @param {{onClick: (point: Point) => void, onHover: (point: Point) => void}} handlers
  */
 export function bindGestures(element, viewport, { onClick, onHover }) {
-  /** @type {Map<number, Point>} */
-  const pointers = new Map();
-  let dragDistance = 0;
-  /** @param {MouseEvent} event */
-  const getPoint = (event) => ({ x: event.offsetX, y: event.offsetY });
-
-  element.onpointerdown = (event) => {
-    if (event.button !== 0) return;
-    element.setPointerCapture(event.pointerId);
-    dragDistance = pointers.size === 0 ? 0 : Infinity;
-    pointers.set(event.pointerId, getPoint(event));
-  };
-  element.onpointermove = (event) => {
-    const previous = pointers.get(event.pointerId);
-    const point = getPoint(event);
-    if (!previous) return onHover(point);
-    pointers.set(event.pointerId, point);
-    dragDistance += measureDistance(previous, point);
-    const other = [...pointers.values()].find((candidate) => candidate !== point);
-    if (other) viewport.zoomBy(Math.log2((measureDistance(point, other) + 1) / (measureDistance(previous, other) + 1)), other);
-    else viewport.panBy(previous.x - point.x, previous.y - point.y);
-  };
-  element.onpointerup = (event) => pointers.has(event.pointerId) && dragDistance < MAX_CLICK_DISTANCE && onClick(getPoint(event));
-  element.onlostpointercapture = (event) => pointers.delete(event.pointerId);
+  bindPointers(element, viewport, { onClick, onHover });
   element.onwheel = (event) => {
     event.preventDefault();
     viewport.zoomBy(-event.deltaY / WHEEL_PIXELS_PER_LEVEL, getPoint(event));
@@ -57,6 +34,42 @@ export function bindGestures(element, viewport, { onClick, onHover }) {
     event.stopPropagation();
     keyActions[event.key]();
   };
+}
+
+/**
+ * Pans viewport by a drag, and zooms it by a pinch.
+ * @param {HTMLElement} element
+ * @param {Pick<Viewport, "panBy" | "zoomBy">} viewport
+ * @param {{onClick?: (point: Point) => void, onHover?: (point: Point) => void}} [handlers]
+ */
+export function bindPointers(element, viewport, { onClick, onHover } = {}) {
+  /** @type {Map<number, Point>} */
+  const pointers = new Map();
+  let dragDistance = 0;
+
+  element.onpointerdown = (event) => {
+    if (event.button !== 0) return;
+    element.setPointerCapture(event.pointerId);
+    dragDistance = pointers.size === 0 ? 0 : Infinity;
+    pointers.set(event.pointerId, getPoint(event));
+  };
+  element.onpointermove = (event) => {
+    const previous = pointers.get(event.pointerId);
+    const point = getPoint(event);
+    if (!previous) return onHover?.(point);
+    pointers.set(event.pointerId, point);
+    dragDistance += measureDistance(previous, point);
+    const other = [...pointers.values()].find((candidate) => candidate !== point);
+    if (other) viewport.zoomBy(Math.log2((measureDistance(point, other) + 1) / (measureDistance(previous, other) + 1)), other);
+    else viewport.panBy(previous.x - point.x, previous.y - point.y);
+  };
+  element.onpointerup = (event) => pointers.has(event.pointerId) && dragDistance < MAX_CLICK_DISTANCE && onClick?.(getPoint(event));
+  element.onlostpointercapture = (event) => pointers.delete(event.pointerId);
+}
+
+/** @param {MouseEvent} event */
+function getPoint(event) {
+  return { x: event.offsetX, y: event.offsetY };
 }
 
 /**

@@ -56,6 +56,12 @@ export class Decoder {
     }
   }
 
+  /** Resolves once every frame so far is output. The next one must be a keyframe that starts a run. */
+  async flush() {
+    if (this.#heldFrames.length > 0) this.#startDecoding();
+    await this.#decoder?.flush();
+  }
+
   /** Discards queued frames and frees the decoder. Decoding resumes at the next keyframe. */
   reset() {
     if (this.#decoder?.state !== "closed") this.#decoder?.close();

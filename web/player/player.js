@@ -69,6 +69,17 @@ export class Player {
     this.#sendCommand({ type: "position", position });
   }
 
+  /**
+   * Returns a copy of the canvas with the picture that it shows, or undefined if that is none of the current source.
+   * @returns {Promise<{image: ImageBitmap, picture: Picture} | undefined>}
+   */
+  async takeSnapshot() {
+    if (!this.picture) return undefined;
+    const { port1, port2 } = new MessageChannel();
+    this.#sendCommand({ type: "snapshot", replyPort: port2 }, [port2]);
+    return new Promise((resolve) => (port1.onmessage = ({ data }) => resolve(data))).finally(() => port1.close());
+  }
+
   close() {
     this.#host.playerCount--;
     this.#sendCommand({ type: "close" });

@@ -7,13 +7,15 @@
 export class Renderer {
   /** @type {(picture: import("../stream/records.js").Picture) => void} */
   onDrawn = () => {};
+  /** @type {import("../stream/records.js").Picture | undefined} The one on the canvas. */
+  drawnPicture;
   #context;
   /** @type {DecodedPicture | undefined} */
   #pending;
   /** @type {number | undefined} Of the main video. A low-rate stream shows the same view, often in other proportions. */
   #aspectRatio;
 
-  /** @param {OffscreenCanvas} canvas */
+  /** @param {OffscreenCanvas | HTMLCanvasElement} canvas */
   constructor(canvas) {
     this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d", { alpha: false }));
   }
@@ -32,7 +34,16 @@ export class Renderer {
 
   #drawPending() {
     if (!this.#pending) return;
-    const { image, picture } = this.#pending;
+    const { picture } = this.#pending;
+    this.drawPicture(this.#pending);
+    this.discardPending();
+    // After a GPU reset, drawing does nothing and raises no error.
+    if (!this.#context.isContextLost?.()) this.onDrawn(picture);
+  }
+
+  /** @param {DecodedPicture} decoded It is drawn at once, and stays open. */
+  drawPicture({ image, picture }) {
+    this.drawnPicture = picture;
     const { canvas } = this.#context;
     const { isMirrored = false, quarterTurns = 0 } = picture.orientation ?? {};
     if (!picture.isLowRate) this.#aspectRatio = image.displayWidth / image.displayHeight;
@@ -43,8 +54,5 @@ export class Renderer {
     const center = new DOMMatrix().translate(size.width / 2, size.height / 2);
     this.#context.setTransform(center.rotate(-90 * quarterTurns).scale(isMirrored ? -1 : 1, 1));
     this.#context.drawImage(image, -width / 2, -height / 2, width, height);
-    this.discardPending();
-    // After a GPU reset, drawing does nothing and raises no error.
-    if (!this.#context.isContextLost?.()) this.onDrawn(picture);
   }
 }

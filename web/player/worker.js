@@ -8,6 +8,7 @@ import { ReplayPipeline } from "./replay-pipeline.js";
  * @typedef {{type: "start", generation: number, position?: number}
  *   | {type: "frame", frame: import("../stream/records.js").Frame}
  *   | {type: "position", position: number}
+ *   | {type: "snapshot", replyPort: MessagePort}
  *   | {type: "close"}} PlayerCommand
  * @typedef {{generation: number, picture?: import("../stream/records.js").Picture, error?: string, isH265Unsupported?: boolean}} PlayerReport
  */
@@ -30,6 +31,9 @@ self.onmessage = (/** @type {MessageEvent<OffscreenCanvas>} */ { data: canvas, p
       pipeline?.addFrame(command.frame);
     } else if (command.type === "position") {
       if (pipeline instanceof ReplayPipeline) pipeline.setPosition(command.position);
+    } else if (command.type === "snapshot") {
+      const picture = renderer.drawnPicture; // createImageBitmap copies the canvas before it returns.
+      createImageBitmap(canvas).then((image) => command.replyPort.postMessage({ image, picture }, [image]), () => command.replyPort.postMessage(undefined));
     } else {
       pipeline?.close();
       renderer.discardPending();

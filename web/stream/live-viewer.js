@@ -11,7 +11,7 @@ const SERIES_SHIFT = 62n;
 const SERIES_COUNT = 4;
 const DEFAULT_SOURCE_DELAY_MS = 300;
 
-/** @typedef {{hasAudio: boolean, isDecoderLimited: boolean, codecs: string[]}} Options */
+/** @typedef {{hasAudio: boolean, isDecoderLimited: boolean, isKeyframesOnly: boolean, codecs: string[]}} Options */
 
 /**
  * @typedef {object} Subscription One feed. It lasts across reconnections.
@@ -66,7 +66,7 @@ export class LiveViewer {
       id,
       cameraId,
       onFrame,
-      options: { hasAudio: false, isDecoderLimited: false, codecs: DECODABLE_CODECS },
+      options: { hasAudio: false, isDecoderLimited: false, isKeyframesOnly: false, codecs: DECODABLE_CODECS },
       series: Array.from({ length: SERIES_COUNT }, () => ({ lastSequence: 0n, isDecodable: false })),
       isOnLowRate: false,
       gapCount: 0,
@@ -119,6 +119,7 @@ export class LiveViewer {
       tracks: { low_video: low, audio: options.hasAudio ? audio : undefined },
       codecs: options.codecs,
       decoder_limited: options.isDecoderLimited,
+      keyframes_only: options.isKeyframesOnly,
       on_low_rate: isOnLowRate,
       follows_moves: true,
     });
@@ -138,7 +139,7 @@ export class LiveViewer {
     const series = subscription.series[Number(frame.sequence >> SERIES_SHIFT)];
     if (frame.sequence <= series.lastSequence) return;
     if (frame.isVideo) {
-      if (envelope.getBigUint64(8) !== 0n && (subscription.isOnLowRate || !frame.picture.isLowRate)) subscription.gapCount++;
+      if (envelope.getBigUint64(8) !== 0n && !subscription.options.isKeyframesOnly && (subscription.isOnLowRate || !frame.picture.isLowRate)) subscription.gapCount++;
       subscription.isOnLowRate = frame.picture.isLowRate;
     }
     // After a missing frame, a decoder shows a corrupt picture and raises no error.

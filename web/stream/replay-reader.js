@@ -39,13 +39,14 @@ export class ReplayReader {
   #controller = new AbortController();
 
   /** @param {Omit<ReplayTarget, "signal"> & {position: number, hasAudio: boolean}} options */
-  constructor({ cameraId, position, hasAudio, codecs, period, onFrames }) {
+  constructor({ cameraId, position, hasAudio, codecs, period, isKeyframesOnly, onFrames }) {
     const { signal } = this.#controller;
     this.#target = {
       cameraId,
       hasAudio,
       codecs,
       period,
+      isKeyframesOnly,
       signal,
       onFrames: (frames) => {
         this.#newestFrameTime = frames.findLast(({ track }) => track === "video")?.picture.time ?? this.#newestFrameTime;

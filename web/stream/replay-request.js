@@ -11,6 +11,7 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
  * @property {number} cameraId
  * @property {boolean} [hasAudio]
  * @property {string[]} [codecs] The video codecs to accept, if fewer than DECODABLE_CODECS.
+ * @property {boolean} [isKeyframesOnly]
  * @property {TimeRange} [period] Nothing outside it is requested.
  * @property {AbortSignal} [signal]
  * @property {(position: number) => void} [onQueued] Called while the request waits for its turn.
@@ -65,7 +66,7 @@ export async function readReplay(target, range) {
  * @param {TimeRange} range
  * @param {boolean} [isLowRateOnly]
  */
-async function readResponse({ cameraId, hasAudio, codecs, period, signal: targetSignal, onQueued, onFrames }, range, isLowRateOnly) {
+async function readResponse({ cameraId, hasAudio, codecs, period, isKeyframesOnly, signal: targetSignal, onQueued, onFrames }, range, isLowRateOnly) {
   if (period && (range.end <= period.start || range.start >= period.end)) return { gaps: [] };
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const failover = new AbortController();
@@ -73,6 +74,7 @@ async function readResponse({ cameraId, hasAudio, codecs, period, signal: target
   const query = encodeRange(range);
   if (isLowRateOnly) query.set("track", "low_video");
   else query.set("tracks", hasAudio ? "low_video,audio,speech" : "low_video");
+  if (isKeyframesOnly) query.set("keyframes_only", "true");
   const response = await requestReplay(cameraId, query, signal, codecs, onQueued);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const [address] = getAddresses();
