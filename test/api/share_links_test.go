@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -77,7 +78,7 @@ func TestEveryRouteButItsOwnRefusesAShareLink(t *testing.T) {
 }
 
 // openLiveSocket returns a channel that receives the time at which the node closes a live socket of token.
-func (f fixture) openLiveSocket(t *testing.T, nodeIndex int, token string) <-chan time.Time {
+func (f fixture) openLiveSocket(t testing.TB, nodeIndex int, token string) <-chan time.Time {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: f.ClientConfig().TLS.Clone()}}
 	conn, _, err := websocket.Dial(t.Context(), f.Nodes()[nodeIndex].BaseURL+"/api/v1/live", //nolint:bodyclose // The library closes it.
 		&websocket.DialOptions{HTTPClient: httpClient, Subprotocols: []string{"fieldcam.live.v2", "fieldcam.bearer." + token}})
@@ -95,7 +96,7 @@ func (f fixture) openLiveSocket(t *testing.T, nodeIndex int, token string) <-cha
 
 // requireEnd allows for a busy host, and is still far below the 20 s after which a node closes a socket that sends no acks.
 // BenchmarkShareLinkRevocation measures the delay.
-func requireEnd(t *testing.T, closed <-chan time.Time) time.Time {
+func requireEnd(t testing.TB, closed <-chan time.Time) time.Time {
 	select {
 	case closedAt := <-closed:
 		return closedAt
@@ -249,4 +250,80 @@ func TestListedOriginsMayCallTheAPIAndEmbedOnlyTheSharePage(t *testing.T) {
 	require.NoError(t, admin.RemoveOrigin(t.Context(), "https://cad.example"))
 	assert.Equal(t, http.StatusForbidden, getStatus("https://cad.example"))
 	waitForAuditEvent(t, admin, client.AuditFilter{Action: "origin.remove", Text: "cad.example"})
+}
+
+func TestInvalidShareLinksAreRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	var cameras []client.CameraID
+	for index := range 17 {
+		cameras = append(cameras, f.addPatrolCamera(t, fmt.Sprint("Unit ", index)).ID)
+	}
+	now := client.NewTimestamp(time.Now())
+	for expected, modify := range map[string]func(*client.NewShareLink){
+		"names no camera":          func(r *client.NewShareLink) { r.Cameras = nil },
+		"limit of 16":              func(r *client.NewShareLink) { r.Cameras = cameras },
+		"within the next 30 days":  func(r *client.NewShareLink) { r.ExpiresAt = now.Add(31 * 24 * time.Hour) },
+		"a later end":              func(r *client.NewShareLink) { r.Period = client.TimeRange{Start: now, End: now} },
+		"omit_live needs a period": func(r *client.NewShareLink) { r.OmitLive = true },
+		"passcode has 0":           func(r *client.NewShareLink) { r.Passcode = "      " },
+		"control character":        func(r *client.NewShareLink) { r.Title = "a\nb" },
+	} {
+		request := newShareRequest(cameras[0])
+		modify(&request)
+		_, err := f.admin.CreateShareLink(t.Context(), request)
+		requireCode(t, apierror.Invalid, err)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+// BenchmarkShareLinkRevocation reports the longest time from the start of a revocation, and from an expiry, until a node closes a stream.
+func BenchmarkShareLinkRevocation(b *testing.B) {
+	f := newFixture(b, localcluster.Options{})
+	camera := f.addPatrolCamera(b, "Unit 1").ID
+	var longest [2]time.Duration
+	for index := 0; b.Loop(); index++ {
+		request, isExpiry := newShareRequest(camera), index%2 == 1
+		if isExpiry {
+			request.ExpiresAt = client.NewTimestamp(time.Now().Add(time.Second))
+		}
+		link, secret := createShareLink(b, f.admin, request)
+		sockets := []<-chan time.Time{f.openLiveSocket(b, 0, secret), f.openLiveSocket(b, 1, secret), f.openLiveSocket(b, 2, secret)}
+		endedAt := link.ExpiresAt.Time()
+		if !isExpiry {
+			endedAt = time.Now()
+			_, err := f.admin.RevokeShareLink(b.Context(), link.ID)
+			require.NoError(b, err)
+		}
+		for _, closed := range sockets {
+			longest[index%2] = max(longest[index%2], requireEnd(b, closed).Sub(endedAt))
+		}
+	}
+	b.ReportMetric(float64(longest[0].Milliseconds()), "max-revocation-ms")
+	b.ReportMetric(float64(longest[1].Milliseconds()), "max-expiry-ms")
+}
+
+func TestShareAndOriginCommands(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	f.addPatrolCamera(t, "214")
+	w := f.newWorkstation(t)
+	requireOutput := func(input, line, pattern string) []string {
+		output, err := w.tryCommand(input, line)
+		require.NoError(t, err)
+		require.Regexp(t, pattern, output)
+		return regexp.MustCompile(pattern).FindStringSubmatch(output)
+	}
+	_, err := w.tryCommand("", "share create 214")
+	require.ErrorContains(t, err, "expires-in")
+	created := requireOutput("246810\n", "share create 214 --expires-in 2h --start 2020-01-01T08:00:00Z --end 2020-01-01T09:00:00Z --passcode --title Mayor",
+		`(?s)ID: +(\w+).*live, recording .*/share/#(\S+)`)
+	session, err := f.newClient(t, 0, "").OpenShareLink(t.Context(), client.GuestSignIn{Secret: created[2], Passcode: "246810"})
+	require.NoError(t, err)
+	assert.Equal(t, time.Hour, session.Period.End.Sub(session.Period.Start))
+	requireOutput("", "share revoke "+created[1], "Revoked")
+	requireOutput("", "share list 214", created[1]+` +revoked +Mayor +214 .*passcode, revoked by admin`)
+	requireOutput("", "origin add https://cad.example", "Added")
+	requireOutput("", "origin list", "https://cad.example .*admin")
+	requireOutput("", "origin remove https://cad.example", "Removed")
 }

@@ -76,11 +76,15 @@ export async function measureWeakLinks({ cluster, page, minuteCount }) {
   printResult("upper bound on capture to draw, nine 720p feeds on weak links", ages, { ...details, simulator_frozen_percent: roundFigure(100 * live.frozen_ratio) });
 }
 
-/** Returns the shares of the time for which the tiles were marked live, and showed the low rate. */
+/** Returns the share of the time for which the tiles were marked live, and that of the pictures that were of the low rate. */
 function observeMarks(page, durationMs) {
   return page.evaluate(async (duration) => {
     const tiles = [...document.querySelectorAll(".tile")];
-    const totals = { time: 0, live: 0, low: 0 };
+    const totals = { time: 0, live: 0, pictures: 0, low: 0 };
+    document.addEventListener("picture", ({ detail }) => {
+      totals.pictures++;
+      totals.low += Number(detail.isLowRate);
+    }, { signal: AbortSignal.timeout(duration) });
     // A sample stands for the time since the previous one, and is not live if a blocked page took it late.
     for (let sampledAt = performance.now(); totals.time < duration;) {
       await new Promise((resolve) => window.setTimeout(resolve, 100));
@@ -88,9 +92,8 @@ function observeMarks(page, durationMs) {
       sampledAt += interval;
       totals.time += interval;
       totals.live += Math.min(interval, 250) * tiles.filter((tile) => tile.dataset.mark === "live").length / tiles.length;
-      totals.low += interval * tiles.filter((tile) => tile.querySelector(".quality").textContent === "low quality").length / tiles.length;
     }
-    return { live_percent: Number((100 * totals.live / totals.time).toFixed(3)), low_rate_percent: Number((100 * totals.low / totals.time).toFixed(1)) };
+    return { live_percent: Number((100 * totals.live / totals.time).toFixed(3)), low_rate_percent: Number((100 * totals.low / totals.pictures).toFixed(1)) };
   }, durationMs);
 }
 

@@ -18,7 +18,7 @@ export function openLayoutDialog({ directory, layout }) {
     layout.update({ cameraIds: cameras, selectedId: enlarged || cameras[0], enlargedId: enlarged });
     dialog.close();
   };
-  const name = createElement("input", { required: true, maxLength: 60, ariaLabel: "Name of the layout", placeholder: "Name for the present wall" });
+  const name = createElement("input", { required: true, autofocus: true, maxLength: 60, ariaLabel: "Name of the layout", placeholder: "Name for the present wall" });
   const saveButton = createElement("button", { disabled: layout.cameraIds.length === 0 }, "Save");
   /** @type {SavedLayout[]} */
   let layouts = [];

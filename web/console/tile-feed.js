@@ -34,7 +34,7 @@ export class TileFeed {
   zoom = new Zoom(this.pictureElement, this.canvas);
   #tileSize = new TileSize(this.pictureElement, () => this.#followSize());
   /** @type {import("./tile-size.js").PictureSize} */
-  #size = "large";
+  size = "large";
 
   /**
    * @param {number} cameraId
@@ -62,7 +62,7 @@ export class TileFeed {
   followPlayback() {
     const { seekCount, audibleId, lowestDelayIds } = this.#model.playback;
     if (this.#seekCount !== seekCount || (this.#feed instanceof ReplayFeed && this.#feed.isKeyframesOnly !== this.#replaysKeyframes())) return this.reopen();
-    this.#feed.followPlayback({ isAudible: audibleId === this.#cameraId, hasLowestDelay: lowestDelayIds.has(this.#cameraId), size: this.#size });
+    this.#feed.followPlayback({ isAudible: audibleId === this.#cameraId, hasLowestDelay: lowestDelayIds.has(this.#cameraId), size: this.size });
   }
 
   reopen() {
@@ -96,15 +96,15 @@ export class TileFeed {
   }
 
   #followSize() {
-    const previous = this.#size;
-    this.#size = this.#tileSize.getSize(this.zoom.scale);
-    if (this.#size !== previous) this.followPlayback();
+    const previous = this.size;
+    this.size = this.#tileSize.getSize(this.zoom.scale);
+    if (this.size !== previous) this.followPlayback();
   }
 
   /** A pause shows every visible tile's exact picture. */
   #replaysKeyframes() {
     const { playback, layout } = this.#model;
-    return (layout?.cameraIds.length ?? 0) > MAX_FULL_REPLAY_COUNT && this.#size !== "large" && (!playback.isPaused || this.#size === "hidden");
+    return (layout?.cameraIds.length ?? 0) > MAX_FULL_REPLAY_COUNT && this.size !== "large" && (!playback.isPaused || this.size === "hidden");
   }
 
   #openFeed() {

@@ -122,7 +122,7 @@ export class Tile {
     this.element.classList.toggle("is-idle", callStage !== "");
     this.#callerButton.toggleAttribute("hidden", !camera?.caller || Boolean(camera.caller.ended_at));
     setText(this.#callerButton, camera?.caller?.bound ? "End…" : "Link…");
-    const qualifiers = [mark === "live" && camera?.source_delay_unknown && "delay not known", status.isKeyframesOnly ? "keyframes" : picture?.isLowRate && "low quality"].filter(Boolean);
+    const qualifiers = [mark === "live" && camera?.source_delay_unknown && "delay not known", status.isKeyframesOnly ? "keyframes" : picture?.isLowRate && this.#feed.size === "large" && "low quality"].filter(Boolean);
     this.#quality.toggleAttribute("hidden", qualifiers.length === 0);
     setText(this.#quality, qualifiers.join(" · "));
     setCameraName(this.#name, this.#model.directory.getName(this.#cameraId), this.#model.directory.listWallNames());

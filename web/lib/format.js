@@ -2,6 +2,8 @@
 const TIME_OPTIONS = { hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23", timeZoneName: "short" };
 const timeFormat = new Intl.DateTimeFormat(undefined, TIME_OPTIONS);
 const dateTimeFormat = new Intl.DateTimeFormat(undefined, { ...TIME_OPTIONS, year: "numeric", month: "short", day: "numeric" });
+/** toLocaleString is several times slower, and each tile formats a count 20 times a second. */
+const countFormat = new Intl.NumberFormat();
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB", "PB"];
 
 /**
@@ -59,7 +61,7 @@ export function formatBytes(byteCount) {
  * @param {string} noun A singular whose plural ends in "s".
  */
 export function formatCount(count, noun) {
-  return `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
+  return `${countFormat.format(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 /**

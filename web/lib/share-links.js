@@ -120,6 +120,6 @@ function openRevokeForm(link, onChange) {
 export function openShareLinkList({ id, name }) {
   /** @type {HTMLDialogElement} */
   const dialog = openDialog(`Share links of ${name}`,
-    createElement("div", { className: "stack" }, createShareLinkRegion(id), createActions(createButton("Close", () => dialog.close()))));
+    createElement("div", { className: "stack" }, createShareLinkRegion(id), createActions(Object.assign(createButton("Close", () => dialog.close()), { autofocus: true }))));
   dialog.classList.add("wide");
 }
