@@ -29,7 +29,7 @@ export class ReplayFeed {
   #cameraId;
   #player;
   #reader;
-  /** Near the present, a live subscription supplies the frames that are not on the disks yet. */
+  /** Near the present, a live subscription supplies the frames that are not on the disks yet. A feed of keyframes can wait for those. */
   #subscription;
   #buffer = new FrameBuffer();
   /** @type {Frame[]} The buffer's video. */
@@ -56,8 +56,8 @@ export class ReplayFeed {
     this.#player = player;
     this.#restartPlayer();
     this.#reader = this.#openReader();
-    if (this.#isNearPresent()) this.#subscription = model.viewer?.subscribe(cameraId, (frame) => this.#addFrames([frame]));
-    if (this.#subscription) model.viewer?.setOptions(this.#subscription, { codecs: player.codecs, isKeyframesOnly });
+    if (this.#isNearPresent() && !isKeyframesOnly) this.#subscription = model.viewer?.subscribe(cameraId, (frame) => this.#addFrames([frame]));
+    if (this.#subscription) model.viewer?.setOptions(this.#subscription, { codecs: player.codecs });
     player.onCodecsChange = () => this.#followCodecs();
   }
 
