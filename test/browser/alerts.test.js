@@ -164,7 +164,7 @@ test("the bookmark form saves a note that is corrected after a lost response", a
 
 test("Watch adds the camera to a full wall, and its tile, list row and map marker show the alert", async (t) => {
   const page = await openTestPage(t, browser);
-  await signInWithLink(page, cluster, `/?cameras=${idleCameras.slice(0, 64).map(({ id }) => id)}`);
+  await signInWithLink(page, cluster, `/?cameras=${Array.from({ length: 64 }, (_, index) => idleCameras[0].id + index)}`);
   await page.getByLabel("Search cameras").fill("Unit 216");
   const hasAlertColor = () => page.locator(".map canvas").evaluate((canvas) => {
     const alertColor = 0xff2a16c4; // --alert as little-endian RGBA

@@ -71,6 +71,7 @@ test("every kind of source is live in Firefox through a node's death, and its ex
   }
   const page = await openTestPage(t, firefox);
   await signInWithLink(page, cluster, `/?cameras=${sources.map(({ cameraId }) => cameraId)}`);
+  await page.keyboard.press("p"); // Beside the map, the last tiles are out of view and get only keyframes.
   // One call at a time, and no pixels: Firefox once stopped answering during concurrent reads of its canvases.
   await page.evaluate(() => addEventListener("picture", ({ target, detail }) => (target.closest(".tile").pictureTime = detail.time)));
   const checkTiles = async () => {
