@@ -194,6 +194,7 @@ test("a replay does not report a gap in the stored sound while it plays the live
   await page.evaluate(async () => {
     const [{ AudioPlayer }, { ReplayReader }] = await Promise.all([import("/player/audio-player.js"), import("/stream/replay-reader.js")]);
     Object.defineProperty(AudioPlayer.prototype, "isPlaying", { get: () => !window.isAudioSilent });
+    Object.defineProperty((await import("/player/speech-player.js")).SpeechPlayer.prototype, "isPlaying", { value: false });
     ReplayReader.prototype.getGapReason = (track) => (track === "audio" ? "not_uploaded" : undefined);
   });
   await page.locator(".tile").waitFor();
