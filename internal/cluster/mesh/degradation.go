@@ -96,7 +96,7 @@ func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 		p.slowness.hasViewerQueue = p.getHealth().HasViewerQueue
 		sentBytes := p.recentSentBytes.Swap(0)
 		hasBacklog := isLaneSlower[index] && isSlowRoundTrip(roundTrips, index, 0)
-		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index, slowMargin), hasBacklog); p.slowness.isActive() {
+		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index, m.saturation.getSlowMargin()), hasBacklog); p.slowness.isActive() {
 			slow = append(slow, p.node)
 		} else {
 			normalBytes += sentBytes

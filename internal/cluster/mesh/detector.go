@@ -32,8 +32,10 @@ type Detector struct {
 	receivedAt media.Instant
 	// silentTicks counts ticks since the last completed round trip.
 	silentTicks int
+	// allowedTicks is the further silence that the queues of the subcluster explain.
+	allowedTicks int
 	// roundTrip is the duration of that round trip, without the wait for the peer's tick.
-	roundTrip time.Duration
+	roundTrip, previousRoundTrip time.Duration
 	// leastRoundTrip is the shortest one with this process. It is valid while clock is not nil.
 	leastRoundTrip time.Duration
 	clock          *peerClock
@@ -62,7 +64,7 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 		!slices.Equal(received.Reaches, d.latest.Reaches) || !slices.Equal(received.SlowPeers, d.latest.SlowPeers) ||
 		!slices.Equal(received.LatePeers, d.latest.LatePeers)
 	if received.EchoProcess == self && received.EchoSentAt != d.latest.EchoSentAt {
-		d.silentTicks = 0
+		d.silentTicks, d.previousRoundTrip = 0, d.roundTrip
 		d.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
 		if d.clock == nil || d.roundTrip < d.leastRoundTrip {
 			d.leastRoundTrip = max(d.roundTrip, 0)
@@ -91,9 +93,9 @@ func (d *Detector) isLate() bool { return d.silentTicks > lateAfterTicks+d.getQu
 
 func (d *Detector) getQueueTicks() int {
 	if d.latest.Health.HasViewerQueue {
-		return viewerQueueTicks
+		return max(viewerQueueTicks, d.allowedTicks)
 	}
-	return 0
+	return d.allowedTicks
 }
 
 // FillEcho sets the echo fields of the next heartbeat to the peer.

@@ -73,6 +73,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, links *sync.WaitGroup) {
 }
 
 func (m *Mesh) runTick() {
+	m.updateSaturation()
 	for _, p := range m.sortedPeers {
 		if p.startupTicks > 0 {
 			if p.startupTicks--; p.startupTicks == 0 || p.published.Reachable {

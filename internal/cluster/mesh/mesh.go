@@ -58,8 +58,9 @@ type Mesh struct {
 	load                   atomic.Pointer[Load]
 	pauseMs                atomic.Uint32
 	sentBytes              atomic.Int64
-	// stallTime is a time.Duration.
-	stallTime atomic.Int64
+	// stallTime and portDelay are each a time.Duration.
+	stallTime, portDelay atomic.Int64
+	portQueueStarts      chan struct{}
 	// isViewStale is set when an input of view has changed that is not the state of a link.
 	isViewStale atomic.Bool
 	// changed wakes the heartbeat goroutine before its next tick.
@@ -73,6 +74,7 @@ type Mesh struct {
 	// These are its encodings for the nodes of this subcluster and for the others.
 	localHeartbeatBody, outsideHeartbeatBody []byte
 	degradedNodes                            []NodeID
+	saturation                               saturationMeter
 	stalls                                   stallMeter
 	reportSender                             reportSender
 
@@ -88,6 +90,7 @@ func New(config Config) *Mesh {
 		requestClient: newHTTPClient(newDialer(config.Listener), config.ClientTLS, true),
 		streamClient:  newHTTPClient(newDialer(config.Listener), config.ClientTLS, false),
 	}
+	m.portQueueStarts = make(chan struct{}, 1)
 	m.budget.limitBytes = config.QueueBytes
 	m.peers.Store(&map[NodeID]*peer{})
 	m.view.Store(&view{})

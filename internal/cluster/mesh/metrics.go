@@ -9,6 +9,7 @@ type metrics struct {
 	sentBytes, refusedMessages                             [laneCount]prometheus.Counter
 	suspicions                                             prometheus.Counter
 	reachablePeers, degradedNodes, openLinks, stallSeconds prometheus.Gauge
+	portDelay                                              prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -25,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		reachablePeers: newGauge("reachable_peers", "Nodes of this subcluster with which heartbeat round trips complete."),
 		openLinks:      newGauge("open_links", "Links to the subcluster, to the voters, and those opened on demand."),
 		stallSeconds:   newGauge("stall_seconds", "Time for which this process has stalled in about the last two minutes."),
+		portDelay:      newGauge("port_delay_seconds", "Queueing delay that the round trips to all nodes of this subcluster share."),
 		degradedNodes:  newGauge("degraded_nodes", "Nodes that most of their peers find much slower than the rest."),
 	}
 	sentBytes := newCounters("sent_bytes_total", "Message bytes written to peers.", "lane")

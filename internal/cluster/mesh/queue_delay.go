@@ -31,9 +31,9 @@ func (m *Mesh) MeasureCongestion() map[NodeID]Congestion {
 	congestion := map[NodeID]Congestion{}
 	for node, p := range *m.peers.Load() {
 		p.mutex.Lock()
-		if d := &p.detector; p.role.isLocal && d.clock != nil && time.Duration(d.silentTicks)*heartbeatInterval <= maxQueuedRoundTrip {
+		if d := &p.detector; p.role.isLocal && d.hasRecentRoundTrip() {
 			congestion[node] = Congestion{
-				Delay: max(d.roundTrip-d.getBaseRoundTrip(), 0), HasBacklog: time.Duration(p.laneDelay.Load()) > d.roundTrip+slowMargin,
+				Delay: d.getQueueDelays().latest, HasBacklog: time.Duration(p.laneDelay.Load()) > d.roundTrip+slowMargin,
 			}
 		}
 		p.mutex.Unlock()
