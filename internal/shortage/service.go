@@ -58,6 +58,9 @@ type Service struct {
 	feeds      []controller.Feed
 	pauses     pauseFilter
 
+	// hasMessages wakes Run.
+	hasMessages chan struct{}
+
 	mutex       sync.Mutex // A leaf lock.
 	queued      []queuedMessage
 	queuedBytes int
@@ -73,6 +76,7 @@ func New(config Config) *Service {
 		Name: "fieldcam_ingest_rate_limited_cameras",
 		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
 	})
+	s.hasMessages = make(chan struct{}, 1)
 	s.shortages.Store(new([]controller.Shortage))
 	config.Mesh.Handle(mesh.KindShortageReport, s.queueMessage)
 	return s
@@ -104,9 +108,26 @@ func (s *Service) recordBitrates() {
 
 // Run updates the limits until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
-	for sleptAt := media.Now(); wait.Sleep(ctx, controller.Interval) == nil; sleptAt = media.Now() {
-		s.handleMessages()
+	for sleptAt := media.Now(); s.waitForUpdate(ctx) == nil; sleptAt = media.Now() {
 		s.updateLimits(sleptAt.Add(controller.Interval))
+	}
+	return nil
+}
+
+// waitForUpdate handles messages for one controller.Interval, or until the controller needs an update.
+func (s *Service) waitForUpdate(ctx context.Context) error {
+	timer := time.NewTimer(controller.Interval)
+	defer timer.Stop()
+	for isDue := false; !isDue; isDue = isDue || s.controller.IsUpdateDue(s.config.Mesh.GetPortDelay()) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-timer.C:
+			isDue = true
+		case <-s.config.Mesh.WatchPortQueue():
+		case <-s.hasMessages:
+		}
+		s.handleMessages()
 	}
 	return nil
 }
@@ -116,6 +137,7 @@ func (s *Service) queueMessage(from mesh.Member, message []byte) {
 	defer s.mutex.Unlock()
 	if s.queuedBytes += len(message); s.queuedBytes <= maxQueuedBytes {
 		s.queued = append(s.queued, queuedMessage{from.Node, append([]byte(nil), message...)})
+		wait.Notify(s.hasMessages)
 	}
 }
 

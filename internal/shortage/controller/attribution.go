@@ -24,7 +24,7 @@ func (c *Controller) updateScopes(now media.Instant) {
 			state.regulator = regulator{tolerated: state.tolerated}
 		case state.isLimiting:
 			state.adjustLimits(now, merged)
-		case state.detectShortage(scope, merged, &state.own) && !isExplained:
+		case state.detectShortage(scope, merged, &state.own) && (!isExplained || merged.hasPortQueue()):
 			c.startLimits(now, scope, wider, summaries)
 		}
 		for index, value := range everything.tolerated {

@@ -18,6 +18,7 @@ const Interval = 200 * time.Millisecond
 type Controller struct {
 	viewpoint
 	congestion map[NodeID]Congestion
+	portDelay  time.Duration
 	isDelegate bool
 	outside    outsideState
 	scopes     map[Scope]*scopeState
@@ -25,7 +26,7 @@ type Controller struct {
 	reports    map[NodeID]*report
 	// viewerCounts has, for each node, its latest report that had any.
 	viewerCounts map[NodeID]*report
-	sentLimits   map[media.CameraID]wire.RateLimit
+	sentLimits   map[media.CameraID]sentLimit
 	updatedAt    media.Instant
 	updateCount  int
 }

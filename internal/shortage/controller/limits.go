@@ -13,6 +13,8 @@ import (
 
 const (
 	renewalInterval = time.Second
+	// A camera's first limit passes the longest queues, and is sent in firstLimitCount updates in a row.
+	firstLimitCount = 3
 	// limitDuration is how long a sender keeps a limit. It covers three lost renewals.
 	limitDuration = 4*renewalInterval + renewalInterval/2
 	// A rate that changes by less than 1/minChangeDivisor waits for the next renewal.
@@ -20,6 +22,13 @@ const (
 	// maxLimitKbps exceeds what any camera sends.
 	maxLimitKbps = 1_000_000
 )
+
+// sentLimit is the last limit that a camera was sent.
+type sentLimit struct {
+	wire.RateLimit
+	// age counts the updates in which the camera has had any limit.
+	age int
+}
 
 // selectDueLimits returns the limits that have changed, and those whose turn it is to be renewed.
 func (c *Controller) selectDueLimits(cameras []Camera) map[media.CameraID]wire.RateLimit {
@@ -33,16 +42,16 @@ func (c *Controller) selectDueLimits(cameras []Camera) map[media.CameraID]wire.R
 	}
 	previous := c.sentLimits
 	due := map[media.CameraID]wire.RateLimit{}
-	c.sentLimits = make(map[media.CameraID]wire.RateLimit, len(previous))
+	c.sentLimits = make(map[media.CameraID]sentLimit, len(previous))
 	for index := range cameras {
 		camera := &cameras[index]
 		limit, sent := c.computeLimit(camera, scopes, ranks), previous[camera.ID]
-		isRenewed := limit.Kbps > 0 && (int(camera.ID)+c.updateCount)%int(renewalInterval/Interval) == 0
+		isRenewed := limit.Kbps > 0 && (sent.age < firstLimitCount || (int(camera.ID)+c.updateCount)%int(renewalInterval/Interval) == 0)
 		// With no path, a camera's edges and carriers are unknown, so it keeps its limit until that expires.
-		if isUnknown := len(camera.Paths) == 0 && limit.Kbps == 0; isRenewed || differsMuch(limit, sent) && !isUnknown {
-			due[camera.ID], sent = limit, limit
+		if isUnknown := len(camera.Paths) == 0 && limit.Kbps == 0; isRenewed || differsMuch(limit, sent.RateLimit) && !isUnknown {
+			due[camera.ID], sent.RateLimit = limit, limit
 		}
-		if sent.Kbps > 0 {
+		if sent.age++; sent.Kbps > 0 {
 			c.sentLimits[camera.ID] = sent
 		}
 	}

@@ -85,7 +85,11 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
-	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU() || scope.Kind == KindSiteLink
+	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU() || s.hasPortQueue() || scope.Kind == KindSiteLink
+	if r.needsLimitsAtOnce(s) {
+		r.congestedCount = startIntervalCount
+		return true
+	}
 	// With little to limit, only the low rate can help. Senders choose that by themselves if their uplink is slow.
 	canHelp := minGovernedDivisor*(s.LimitedKbps+s.UrgentKbps) >= s.TotalKbps || current[lossIndex] > 1 || r.isInCluster && s.hasLateFeeds()
 	return canHelp && r.congestedCount >= startIntervalCount
@@ -112,8 +116,8 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.capacityKbps, r.busyTime, r.duration = float64(s.TotalKbps), 0, 0
 	current := s.computeSignal(minSampleCount)
 	r.level = current.computeLevel(r.tolerated)
-	if r.cutBudget(r.capacityKbps, r.level); s.lacksCPU() {
-		// Watched video costs far more CPU per byte, so the throughput does not tell what it leaves.
+	if r.cutBudget(r.capacityKbps, r.level); s.lacksCPU() || s.hasPortQueue() {
+		// Watched video costs far more CPU and packets per byte, so the throughput does not tell what it leaves.
 		r.budgetKbps = 0
 	}
 	if current[lossIndex] > 1 && s.hasQueue(minSampleCount) {
@@ -156,7 +160,9 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 		return
 	}
 	if !isDraining {
-		r.cutBudget(throughput, r.level)
+		if r.cutBudget(throughput, r.level); s.hasPortQueue() {
+			r.budgetKbps *= portCutFactor
+		}
 	}
 	// The traffic of a congested scope comes in bursts, whose pauses must not raise the limit.
 	previousKbps := r.limitKbps

@@ -132,8 +132,9 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 	c.collectFeedDelays(everything, cameras, feeds)
 	c.collectLinkDelays()
 	everything.ShardWaits.addDelay(shardWait)
+	everything.PortDelays.addDelay(c.portDelay)
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
-	self.FeedDelays, self.ShardWaits = everything.FeedDelays, everything.ShardWaits
+	self.FeedDelays, self.ShardWaits, self.PortDelays = everything.FeedDelays, everything.ShardWaits, everything.PortDelays
 }
 
 // collectFeedDelays takes the unwatched feeds too, if the watched ones are too few. The feed of a camera that this node owns

@@ -47,6 +47,15 @@ func (d delaySamples) findSharedDelay(minCount int) time.Duration {
 	return time.Duration(d[len(d)/delayRankDivisor]) * time.Millisecond
 }
 
+// findMedian returns the lower of two middle samples.
+func (d delaySamples) findMedian() time.Duration {
+	if len(d) == 0 {
+		return 0
+	}
+	slices.Sort(d)
+	return time.Duration(d[(len(d)-1)/2]) * time.Millisecond
+}
+
 // computeSpread estimates the part of a shared delay that is due to separate queues. One queue delays all paths
 // equally, whereas the modem queues of a fleet on weak links or in a crowded cell differ widely.
 // The link between two sites has only one queue.
@@ -75,6 +84,8 @@ type evidence struct {
 	ShardWaits delaySamples `cbor:"8,keyasint,omitempty"`
 	// HasBacklog says that video waits to cross a KindSiteLink, which stays full after the cameras have slowed down.
 	HasBacklog bool `cbor:"9,keyasint,omitempty"`
+	// PortDelays has a sample for each node: its Topology.PortDelay.
+	PortDelays delaySamples `cbor:"10,keyasint,omitempty"`
 }
 
 func (e *evidence) addPath(path *Path, maxGapCount int) {
@@ -91,6 +102,7 @@ func (e *evidence) addEvidence(other *evidence) {
 	e.UplinkDelays = append(e.UplinkDelays, other.UplinkDelays...)
 	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
 	e.ShardWaits = append(e.ShardWaits, other.ShardWaits...)
+	e.PortDelays = append(e.PortDelays, other.PortDelays...)
 	e.HasBacklog = e.HasBacklog || other.HasBacklog
 	e.PathCount += other.PathCount
 	e.LossyPathCount += other.LossyPathCount
@@ -112,8 +124,8 @@ func (e *evidence) hasLossOnlyIn(part *evidence) bool {
 	return unaffectedDivisor*otherExcess/max(float64(e.PacketCount)-float64(part.PacketCount), 1) < e.computeExcessLoss()
 }
 
-// signal holds a scope's uplink delay, loss, feed delay and shard wait, each as a multiple of its threshold.
-type signal [4]float64
+// signal holds a scope's uplink delay, loss, feed delay, shard wait and port delay, each as a multiple of its threshold.
+type signal [5]float64
 
 // The indexes of a signal.
 const (
@@ -121,6 +133,7 @@ const (
 	lossIndex
 	feedDelayIndex
 	shardWaitIndex
+	portDelayIndex
 )
 
 // computeSignal leaves out each part that has fewer than minCount samples.
@@ -128,6 +141,7 @@ func (e *evidence) computeSignal(minCount int) (s signal) {
 	s[uplinkDelayIndex] = float64(e.UplinkDelays.findSharedDelay(minCount)) / float64(uplinkDelayThreshold)
 	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
 	s[shardWaitIndex] = float64(e.ShardWaits.findSharedDelay(1)) / float64(feedDelayThreshold)
+	s[portDelayIndex] = float64(e.findPortDelay()) / float64(portDelayThreshold)
 	if int(e.LossyPathCount) >= minCount {
 		// Independent gaps are a Poisson process, whose variance equals its mean.
 		expected := float64(e.ExpectedGapCount)
@@ -167,7 +181,7 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 
 // hasQueue tells the loss of a queue that overflows from radio loss.
 func (e *evidence) hasQueue(minCount int) bool {
-	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.lacksCPU()
+	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.lacksCPU() || e.hasPortQueue()
 }
 
 func (e *evidence) lacksCPU() bool { return e.ShardWaits.findSharedDelay(1) >= MinShardWait }

@@ -21,13 +21,15 @@ type Topology struct {
 	Sites map[NodeID]string
 	// Congestion has the queues to the nodes of this subcluster. The Controller keeps the map.
 	Congestion map[NodeID]Congestion
+	// PortDelay is the standing delay that the round trips to all of them share.
+	PortDelay time.Duration
 	// IsDelegate is set on the one node that sends its subcluster's totals to the other subclusters.
 	IsDelegate bool
 }
 
 // SetTopology applies to the following updates.
 func (c *Controller) SetTopology(topology Topology) {
-	c.sites, c.congestion, c.isDelegate = topology.Sites, topology.Congestion, topology.IsDelegate
+	c.sites, c.congestion, c.portDelay, c.isDelegate = topology.Sites, topology.Congestion, topology.PortDelay, topology.IsDelegate
 }
 
 // collectLinkDelays takes the round trips to other sites as the paths of their links. A congested link stalls its feeds, which
