@@ -17,6 +17,8 @@ const (
 	// A pause of either process lengthens one round trip, and a queue at least two. The latest therefore counts for at most
 	// maxDelayGrowth times the one before.
 	maxDelayGrowth = 4
+	// pauseVoidTicks covers the round trips that a pause of this process has lengthened. No limit prevents pauses in a row.
+	pauseVoidTicks = 4
 	// viewerQueueDelay is what a crowd's keyframes cause at a port with Health.HasViewerQueue, where the viewers yield first.
 	viewerQueueDelay = 150 * time.Millisecond
 	// saturationTicks outlasts the time between two probes of the shortage controller.
@@ -41,13 +43,18 @@ type saturationMeter struct {
 	portMeter, sharedMeter, latestMeter media.DelayMeter
 	// portDelay is the standing delay to all peers, and latestDelay that of the last round trips with most.
 	portDelay, latestDelay time.Duration
-	remainingTicks         int
+	// voidTicks counts down from a pause of this process.
+	remainingTicks, voidTicks int
+	tickedAt                  media.Instant
 }
 
 // observeTick takes the peers that have recently completed a round trip, and reorders them.
 func (s *saturationMeter) observeTick(now media.Instant, peers []queueDelays) {
 	s.portDelay, s.latestDelay, s.remainingTicks = 0, 0, max(s.remainingTicks-1, 0)
-	if len(peers) == 0 {
+	if s.voidTicks = max(s.voidTicks-1, 0); now.Sub(s.tickedAt) > heartbeatInterval+minStall/2 {
+		s.voidTicks = pauseVoidTicks
+	}
+	if s.tickedAt = now; len(peers) == 0 {
 		return
 	}
 	takeDelay := func(meter *media.DelayMeter, delay time.Duration) time.Duration {
@@ -59,7 +66,9 @@ func (s *saturationMeter) observeTick(now media.Instant, peers []queueDelays) {
 	slices.SortFunc(peers, func(a, b queueDelays) int { return int(a.latest - b.latest) })
 	s.latestDelay = takeDelay(&s.latestMeter, peers[middle].latest)
 	slices.SortFunc(peers, func(a, b queueDelays) int { return int(a.getStanding() - b.getStanding()) })
-	s.portDelay = takeDelay(&s.portMeter, peers[0].getStanding())
+	if delay := takeDelay(&s.portMeter, peers[0].getStanding()); s.voidTicks == 0 {
+		s.portDelay = delay
+	}
 	if takeDelay(&s.sharedMeter, peers[middle].getStanding()) >= MinPortDelay {
 		s.remainingTicks = saturationTicks
 	}

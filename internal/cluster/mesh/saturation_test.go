@@ -57,6 +57,15 @@ func TestOnlyADelayToAllPeersIsThatOfThePort(t *testing.T) {
 	}
 }
 
+func TestPausesInARowAreNoPortQueue(t *testing.T) {
+	f := newSaturationFixture()
+	for range 3 {
+		f.now = f.now.Add(200 * time.Millisecond)
+		f.runTicks(2, 200, 200, 200, 200, 200)
+		assert.Zero(t, f.portDelay)
+	}
+}
+
 func TestPeersGetMoreTimeOnlyDuringAndSoonAfterASaturation(t *testing.T) {
 	f := newSaturationFixture()
 	f.runTicks(10, 400)
