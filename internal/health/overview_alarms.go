@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/fieldcam/client"
@@ -19,7 +20,7 @@ func listOverviewAlarms(overview *directory.Overview, grant auth.Grant) (alarms 
 	slices.SortFunc(groups, func(a, b string) int { return cmp.Or(overview.Outages[b]-overview.Outages[a], cmp.Compare(a, b)) })
 	totalCount := 0
 	for index, group := range groups {
-		totalCount, groups[index] = totalCount+overview.Outages[group], fmt.Sprintf("%s (%d)", group, overview.Outages[group])
+		totalCount, groups[index] = totalCount+overview.Outages[group], fmt.Sprintf("%s (%s)", group, humanize.Comma(int64(overview.Outages[group])))
 	}
 	alarms.add(totalCount > 0, client.AlarmCamerasOffline, "Many cameras went offline within a minute. Still offline: %s, in %s.",
 		english.Plural(totalCount, "camera", ""), formatSample(groups, len(groups)))

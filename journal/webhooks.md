@@ -1,0 +1,58 @@
+# Where a webhook's pending events live
+
+## Problem
+
+A dispatch system must get each alert at least once, also when the node that was sending it dies with its site. Alerts work without a quorum, so their
+messages must too. A carrier's outage makes thousands of events in a second, and none of them may delay an alert. No work may grow with nodes times cameras.
+
+## Options
+
+Only the last one was built. The others failed on paper.
+
+| option | outcome |
+| --- | --- |
+| A queue in etcd | It needs a quorum, and every node mirrors every row: 20,000 offline cameras times 60 nodes. |
+| All events in the audit log, and a cursor for each webhook | The log is never shortened, so each tunnel would stay in the evidence for good. The log has no total order, so a cursor is a vector over its origins, and one refused message stops all behind it. |
+| No queue: compare the present state with the state last sent | An alarm that comes and goes while the receiver is down is never reported. |
+| A replicated row for each event, with the set of webhooks that still need it | Two senders overwrite each other's removals, and a late copy of the row undoes a delivery. |
+| Immutable events and receipts in a table of the index nodes | Chosen. Copies merge as a union, and an event is pending while it has no receipt. |
+
+An event's ID is a hash of its cause. Each index node derives the events of alerts from its own audit log, so an alert needs no extra hop and has the same
+`webhook-id` everywhere. The latest event of a camera or alarm is its reported state. A node that takes over compares that with what it sees, so a change that a
+dying node never published is found again.
+
+## Who sends
+
+One elected sender would stop a webhook for as long as that node alone cannot reach the receiver, as behind a firewall rule for one site. Instead each
+index node publishes the result of its own latest attempt, and leaves an event to the nodes before it for a delay. That needs no election and no quorum.
+A wrong view costs a duplicate, which the format lets receivers skip.
+
+A webhook's events and groups cannot change. Otherwise two nodes with different revisions of the registry would disagree on what is pending.
+
+## Secrets
+
+The registry has only a salt. The signing key is derived from it and the cluster's secret, so the copies of the control state on the data disks hold no key.
+
+## Measurement
+
+Nine nodes in three sites as processes on one shared 32-core machine at a load of about 50, with 2,000 cameras of 20 kbit/s, and 20 alerts and 20 acknowledgements
+a second. The time runs from the start of the request that raises an alert, with its TLS handshake, until the receiver has verified the message.
+
+| phase | median | p99 | maximum |
+| --- | --- | --- | --- |
+| No fault | 40 ms | 250 ms | 297 ms |
+| The sender's site is paused | 31 ms | 515 ms | 541 ms |
+| It resumes | | | 339 ms |
+| The sender's site is killed | | | 246 ms |
+| It restarts with empty disks | | | 433 ms |
+| A site is isolated | | | 308 ms |
+| The partition heals | | | 1,012 ms |
+| All 2,000 cameras stop | | | 197 ms |
+
+All 2,980 alerts and 2,980 acknowledgements arrived. 8 of about 10,000 messages were duplicates. No fault of a site caused an event of a camera. The 2,000 `camera.offline`
+messages arrived 23.2 to 24.5 s after the cameras stopped, of which 20 s is the deliberate delay.
+
+The outbox's benchmark (`go test ./internal/webhook -run none -bench .`) takes 5.5 µs for each event with 1,000 pending, and 6.0 µs with 50,000.
+
+An isolated site's index node reports its own `quorum_lost`. Suppressing the minority's alarms was not built: when the other side is dead,
+they are the ones that matter most.
