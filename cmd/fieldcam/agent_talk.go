@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -27,12 +26,10 @@ func newAgentTalkCommands() []*cobra.Command {
 	}
 }
 
-// newAgentStreamCommand returns a command that copies a stream of one camera to standard output.
+// newAgentStreamCommand returns a command that copies a stream of the first selected camera to standard output. Each has the
+// speech for all cameras, and the alerts of "fieldcam agent alert".
 func newAgentStreamCommand(use, short string, open func(ctx context.Context, socketPath string) (io.ReadCloser, error)) *cobra.Command {
 	command := newAgentLocalCommand(use, short, func(in invocation, socketPaths []string) error {
-		if len(socketPaths) > 1 {
-			return fmt.Errorf("this device has %d cameras; select one with --camera", len(socketPaths))
-		}
 		stream, err := open(in.ctx, socketPaths[0])
 		if err != nil {
 			return err
@@ -44,7 +41,7 @@ func newAgentStreamCommand(use, short string, open func(ctx context.Context, soc
 		return errors.Join(errors.New("the agent has stopped, or the output took no data for a second"), err)
 	})
 	command.Args = cobra.NoArgs
-	command.Flags().Lookup("camera").Usage = "`name` of the camera in the vehicle file"
+	command.Flags().Lookup("camera").Usage = "`name` of one camera in the vehicle file (default: the first)"
 	return command
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,11 +17,14 @@ import (
 const (
 	// backchannelIdleTimeout closes a backchannel, of which many cameras have only one for all their clients.
 	backchannelIdleTimeout = 30 * time.Second
+	// backchannelFlushDelay is the pause after which a talk is taken to have ended.
+	backchannelFlushDelay = 80 * time.Millisecond
 	// backchannelRetryDelay is how long a failure to open is the answer to further talks, unless a listener takes them.
 	backchannelRetryDelay = 2 * time.Second
 )
 
-// speechOutput plays speech on the camera's local interface and on the backchannel of its RTSP source. It belongs to the event loop.
+// speechOutput plays a camera's speech on the backchannel of its RTSP source, and on the local interface of every camera of the
+// vehicle, whose crew is the same. It belongs to the event loop.
 type speechOutput struct {
 	camera *camera
 	// ctx and settings are those of the running main source. ctx is nil before the first.
@@ -42,7 +46,10 @@ func (o *speechOutput) setSource(ctx context.Context, settings source.Config) {
 
 // Prepare opens the backchannel. A listener does not wait for one that has failed before.
 func (o *speechOutput) Prepare() (isOpening bool, err error) {
-	hasRTSPSource, hasListener := o.ctx != nil && o.ctx.Err() == nil && source.IsRTSP(o.settings.Location), o.camera.control.HasListener()
+	hasRTSPSource, hasListener := o.ctx != nil && o.ctx.Err() == nil && source.IsRTSP(o.settings.Location), false
+	for _, c := range o.camera.loop.cameras {
+		hasListener = hasListener || c.control.HasListener()
+	}
 	retryDelay := backchannelRetryDelay
 	if hasListener {
 		retryDelay = backchannelIdleTimeout
@@ -72,7 +79,20 @@ func (o *speechOutput) Prepare() (isOpening bool, err error) {
 // Play implements speech.Output.
 func (o *speechOutput) Play(packet speech.Packet) bool {
 	isTaken := o.isOpen && o.ctx.Err() == nil && o.queue.Push(packet)
-	return o.camera.control.PlaySpeech(packet) || isTaken
+	for _, c := range o.camera.loop.cameras {
+		isTaken = c.control.PlaySpeech(packet) || isTaken
+	}
+	return isTaken
+}
+
+// FindOtherSpeaker returns who is talking to another camera of the vehicle.
+func (o *speechOutput) FindOtherSpeaker(now media.Instant) (speaker string) {
+	for _, c := range o.camera.loop.cameras {
+		if c != o.camera {
+			speaker = cmp.Or(speaker, c.core.GetSpeaker(now))
+		}
+	}
+	return speaker
 }
 
 // runBackchannel runs on a goroutine of its own, and uses o only through the event loop.
@@ -99,12 +119,14 @@ func (o *speechOutput) runBackchannel(sourceCtx context.Context, settings source
 	update(func(media.Instant) { o.isOpen, o.err = true, nil })
 	closed := make(chan error, 1)
 	go func() { closed <- backchannel.WaitUntilClosed() }() // This function waits for it.
-	for err == nil {
+	for flushTimer := (<-chan time.Time)(nil); err == nil; {
 		select {
 		case packet := <-queue:
 			if now := readClock(); now < packet.Deadline() {
-				err = backchannel.WritePacket(now, packet)
+				err, flushTimer = backchannel.WritePacket(now, packet), time.After(packet.Duration+backchannelFlushDelay)
 			}
+		case <-flushTimer:
+			err = backchannel.Flush()
 		case <-time.After(backchannelIdleTimeout):
 			err = context.DeadlineExceeded
 		case err = <-closed:

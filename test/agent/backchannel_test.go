@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"os/exec"
 	"sync"
 	"testing"
 	"time"
@@ -40,7 +42,7 @@ func (l *cameraLoudspeaker) addSession(session *gortsplib.ServerSession) {
 	})
 }
 
-// takePackets waits for half a second of speech.
+// takePackets waits for 25 packets.
 func (l *cameraLoudspeaker) takePackets(t *testing.T) (packets []*rtp.Packet, session *gortsplib.ServerSession) {
 	waitUntil(t, "the camera receives speech", func() bool {
 		l.mutex.Lock()
@@ -66,6 +68,24 @@ func checkG711Tone(t *testing.T, packets []*rtp.Packet, isMuLaw bool) {
 	muLaw.Unmarshal(encoded)
 	samples := map[bool][]byte{false: aLaw, true: muLaw}[isMuLaw]
 	assert.InEpsilon(t, talktest.ToneHz, talktest.MeasureFrequency(convertToSamples(samples, binary.BigEndian), 8000), 0.04)
+}
+
+func checkAACTone(t *testing.T, packets []*rtp.Packet, aac *format.MPEG4Audio) {
+	depacketizer, err := aac.CreateDecoder()
+	require.NoError(t, err)
+	var frames mpeg4audio.ADTSPackets
+	for _, packet := range packets {
+		units, err := depacketizer.Decode(packet)
+		require.NoError(t, err)
+		frames = append(frames, &mpeg4audio.ADTSPacket{Type: aac.Config.Type, SampleRate: aac.Config.SampleRate, ChannelConfig: 1, AU: units[0]})
+	}
+	stream, err := frames.Marshal()
+	require.NoError(t, err)
+	decoder := exec.Command("ffmpeg", "-v", "error", "-xerror", "-f", "aac", "-i", "-", "-f", "s16le", "-")
+	decoder.Stdin = bytes.NewReader(stream)
+	samples, err := decoder.Output()
+	require.NoError(t, err)
+	assert.InEpsilon(t, talktest.ToneHz, talktest.MeasureFrequency(convertToSamples(samples, binary.LittleEndian), aac.Config.SampleRate), 0.04)
 }
 
 func TestSpeechReachesTheBackchannelOfAnRTSPCamera(t *testing.T) {
@@ -115,9 +135,14 @@ func TestSpeechReachesTheBackchannelOfAnRTSPCamera(t *testing.T) {
 				require.Greater(t, talktest.FindIndex(packet.Payload), talktest.FindIndex(packets[index].Payload))
 			}
 		},
-		"but not in AAC": func(t *testing.T) {
-			_, speaker := talkToCamera(t, aac)
-			requireRefusal(t, speaker, "takes only mpeg4-generic; set its audio output to G.711")
+		"in AAC": func(t *testing.T) {
+			loudspeaker, _ := talkToCamera(t, aac)
+			packets, _ := loudspeaker.takePackets(t)
+			checkAACTone(t, packets, aac)
+		},
+		"but not in G.722": func(t *testing.T) {
+			_, speaker := talkToCamera(t, &format.G722{})
+			requireRefusal(t, speaker, "takes only G722 at 8000 Hz; set its audio output to G.711")
 		},
 		"but not without one": func(t *testing.T) {
 			_, speaker := talkToCamera(t)

@@ -29,6 +29,8 @@ type timedLoudspeaker struct {
 
 func (l *timedLoudspeaker) Prepare() (bool, error) { return false, nil }
 
+func (l *timedLoudspeaker) FindOtherSpeaker(media.Instant) string { return "" }
+
 func (l *timedLoudspeaker) Play(packet speech.Packet) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

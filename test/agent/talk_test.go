@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -98,6 +99,22 @@ func TestTalkBack(t *testing.T) {
 			first.ReleaseKey()
 			talktest.RequireOrder(t, listener.ListLines())
 			talktest.StartSpeaker(t, ben, c.id).WaitUntilPlayed(200 * time.Millisecond)
+		},
+		"the cameras of a vehicle share its listener and its floor": func(t *testing.T) {
+			keys, err := api.AddCameras(t.Context(), client.NewCamera{Name: "Car 9 front"}, client.NewCamera{Name: "Car 9 rear"})
+			require.NoError(t, err)
+			d, clip := newDevice(t, ""), generateClip(t, "baseline")
+			require.NoError(t, os.WriteFile(d.joinPath("vehicle.yaml"), fmt.Appendf(nil,
+				"cameras: [{name: agent, key: %q, source: %[3]q, loop: true}, {name: rear, key: %[2]q, source: %[3]q, loop: true}]", keys[0].StreamKey, keys[1].StreamKey, clip), 0o600))
+			d.startAgentWithoutKey("--config", d.joinPath("vehicle.yaml"))
+			front := &camera{device: d, api: api, id: keys[0].ID}
+			front.waitUntilConnected()
+			listener, speaker := front.startListener(), talktest.StartSpeaker(t, newTokenClient(t, cluster, 0, "dora", client.RoleDispatcher), keys[1].ID)
+			speaker.WaitUntilPlayed(200 * time.Millisecond)
+			refused, err := talktest.StartSpeaker(t, api, front.id).WaitForEnd()
+			require.NoError(t, err)
+			assert.Equal(t, "token:dora is talking to this unit", refused.Message)
+			talktest.RequireOrder(t, listener.ListLines())
 		},
 		"it needs the permission until its end": func(t *testing.T) {
 			c, _ := startUnit(t, api)

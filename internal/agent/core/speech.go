@@ -13,8 +13,9 @@ var errNoSpeechOutput = errors.New("the agent has no output for speech")
 // noSpeechOutput stands in for a nil Config.SpeechOutput.
 type noSpeechOutput struct{}
 
-func (noSpeechOutput) Prepare() (bool, error)  { return false, errNoSpeechOutput }
-func (noSpeechOutput) Play(speech.Packet) bool { return false }
+func (noSpeechOutput) Prepare() (bool, error)                { return false, errNoSpeechOutput }
+func (noSpeechOutput) FindOtherSpeaker(media.Instant) string { return "" }
+func (noSpeechOutput) Play(speech.Packet) bool               { return false }
 
 func (c *Core) getSpeechOutput() speech.Output {
 	if c.config.SpeechOutput == nil {

@@ -65,6 +65,8 @@ func newTalkFixture(t *testing.T) *talkFixture {
 
 func (f *talkFixture) Prepare() (bool, error) { return f.now < f.opensAt, nil }
 
+func (f *talkFixture) FindOtherSpeaker(media.Instant) string { return "" }
+
 func (f *talkFixture) Play(packet speech.Packet) bool {
 	if packet.Data != nil {
 		capturedAt := media.Instant(binary.BigEndian.Uint64(packet.Data[1:]))
@@ -257,7 +259,9 @@ func TestSpeechWaitsForAnOutputThatIsOpening(t *testing.T) {
 
 func TestAProvisionalDeviceGetsNoSpeech(t *testing.T) {
 	f := newTalkFixture(t)
-	f.owner.EditRecord(func(r *record.Record) { r.ProvisionalSpools, r.EnrolledSpool, r.Epoch = []media.SpoolID{r.EnrolledSpool}, r.EnrolledSpool+1, r.Epoch+1 })
+	f.owner.EditRecord(func(r *record.Record) {
+		r.ProvisionalSpools, r.EnrolledSpool, r.Epoch = []media.SpoolID{r.EnrolledSpool}, r.EnrolledSpool+1, r.Epoch+1
+	})
 	f.advanceTime(10 * time.Second)
 	require.True(t, f.core.Status(f.now).Session.Provisional)
 	speaker := f.pressKey("ana")

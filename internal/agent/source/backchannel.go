@@ -7,24 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
-	"github.com/bluenviron/gortsplib/v5/pkg/description"
-	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/g711"
 	"github.com/pion/rtp"
 
 	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/media"
 )
 
-// backchannelQueueSize is gortsplib's queue of packets, a power of two.
-const backchannelQueueSize = 8
+// backchannelQueueSize is gortsplib's queue of packets. It is a power of two, and holds a speech.Queue that is written at once.
+const backchannelQueueSize = 128
 
 // ErrNoBackchannel means that a camera offers no track for speech.
 var ErrNoBackchannel = errors.New("the camera offers no ONVIF backchannel")
@@ -39,10 +34,7 @@ func IsRTSP(location string) bool {
 // its own, so that it cannot disturb the video.
 type Backchannel struct {
 	session *rtspSession
-	track   *description.Media
-	format  format.Format
-	// decoder is nil if the camera takes Opus.
-	decoder *speech.Decoder
+	format  backchannelFormat
 	header  rtp.Header
 	// nextAt is when the latest packet ends, or zero.
 	nextAt media.Instant
@@ -84,10 +76,10 @@ func (b *Backchannel) startSession(address *base.URL) error {
 	} else if err != nil {
 		return r.filter.explainError(err)
 	}
-	if err := b.selectFormat(session); err != nil {
+	if b.format, err = selectBackchannelFormat(session, r.filter); err != nil {
 		return err
 	}
-	if err := r.setUpTrack(session, b.track); err != nil {
+	if err := r.setUpTrack(session, b.format.track); err != nil {
 		return fmt.Errorf("set up the backchannel: %w", err)
 	}
 	var drawn [6]byte
@@ -96,67 +88,34 @@ func (b *Backchannel) startSession(address *base.URL) error {
 	return r.filter.explainError(sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }))
 }
 
-// selectFormat takes the first format of a backchannel that needs no encoder but that of G.711.
-func (b *Backchannel) selectFormat(session *description.Session) (err error) {
-	var others []string
-	for _, b.track = range session.Medias {
-		if b.track.Type != description.MediaTypeAudio || !b.track.IsBackChannel {
-			continue
-		}
-		for _, b.format = range b.track.Formats {
-			switch offered := b.format.(type) {
-			case *format.Opus:
-				return nil
-			case *format.G711:
-				if b.decoder, err = speech.NewDecoder(offered.SampleRate); err == nil && offered.ChannelCount == 1 {
-					return nil
-				}
-			}
-			b.decoder, others = nil, append(others, b.session.filter.filterText(b.format.RTPMap()))
-		}
-	}
-	if len(others) == 0 {
-		return ErrNoBackchannel
-	}
-	return fmt.Errorf("the camera's backchannel takes only %s; set its audio output to G.711", strings.Join(others[:min(len(others), 3)], ", "))
-}
-
 // WritePacket sends packet, which is due now.
 func (b *Backchannel) WritePacket(now media.Instant, packet speech.Packet) error {
-	convertToTicks := func(duration time.Duration) uint32 {
-		return uint32(duration * time.Duration(b.format.ClockRate()) / time.Second)
-	}
 	// A pause advances the timestamp, and sets the marker of a talkspurt (RFC 3551, 4.1).
 	if pause := now.Sub(b.nextAt); b.nextAt == 0 || pause > media.MaxSpeechPacketDuration {
 		if b.header.Marker = true; b.nextAt != 0 {
-			b.header.Timestamp += convertToTicks(pause)
+			b.header.Timestamp += convertToTicks(pause, b.format.ClockRate())
 		}
 		b.nextAt = now
 	}
 	b.nextAt = b.nextAt.Add(packet.Duration)
-	if b.decoder == nil {
-		return b.writePayload(packet.Data, convertToTicks(packet.Duration))
-	}
-	samples, _ := binary.Append(nil, binary.BigEndian, b.decoder.DecodePacket(packet)) // The samples have a fixed size.
-	encode := g711.Alaw(samples).Marshal
-	if b.format.(*format.G711).MULaw {
-		encode = g711.Mulaw(samples).Marshal
-	}
-	encoded, err := encode()
-	for payload := range slices.Chunk(encoded, int(convertToTicks(20*time.Millisecond))) {
-		err = errors.Join(err, b.writePayload(payload, uint32(len(payload))))
-	}
-	return err
+	return b.writePayloads(b.format.encode(&packet))
 }
 
-// writePayload only advances the timestamp if payload is empty.
-func (b *Backchannel) writePayload(payload []byte, tickCount uint32) (err error) {
-	if len(payload) > 0 {
-		err = b.session.client.WritePacketRTP(b.track, &rtp.Packet{Header: b.header, Payload: payload})
-		b.header.SequenceNumber, b.header.Marker = b.header.SequenceNumber+1, false
+// Flush sends the sound that an encoder still holds, which would otherwise start the next talk.
+func (b *Backchannel) Flush() error { return b.writePayloads(b.format.encode(nil)) }
+
+func (b *Backchannel) writePayloads(payloads []speechPayload) error {
+	for _, payload := range payloads {
+		if len(payload.data) > 0 {
+			b.header.Marker = b.header.Marker || payload.hasMarker
+			if err := b.session.client.WritePacketRTP(b.format.track, &rtp.Packet{Header: b.header, Payload: payload.data}); err != nil {
+				return b.session.filter.explainError(err)
+			}
+			b.header.SequenceNumber, b.header.Marker = b.header.SequenceNumber+1, false
+		}
+		b.header.Timestamp += payload.tickCount
 	}
-	b.header.Timestamp += tickCount
-	return b.session.filter.explainError(err)
+	return nil
 }
 
 // WaitUntilClosed returns why the session has ended.

@@ -39,6 +39,8 @@ type Output interface {
 	// Prepare precedes a talk and is repeated during it. It returns an error if nothing can play speech, and isOpening while
 	// something soon may.
 	Prepare() (isOpening bool, err error)
+	// FindOtherSpeaker returns the result of GetSpeaker of any other Player that shares the output, or "".
+	FindOtherSpeaker(now media.Instant) string
 	// Play reports whether anything has taken packet.
 	Play(packet Packet) bool
 }
@@ -61,6 +63,7 @@ func (p *Player) HandleSpeech(now, origin media.Instant, message *wire.Speech, o
 	t := p.findOrAddTalk(message.Talk, origin)
 	t.origin, receipt.Talk = max(t.origin, origin), t.id
 	holder := p.talks[len(p.talks)-1]
+	otherSpeaker := output.FindOtherSpeaker(now)
 	_, outputError := output.Prepare()
 	switch {
 	case now.Sub(t.origin) > time.Duration(message.SentMs)*time.Millisecond+media.MaxSpeechAge:
@@ -69,6 +72,8 @@ func (p *Player) HandleSpeech(now, origin media.Instant, message *wire.Speech, o
 		receipt.State = t.getState(true)
 	case holder != t && holder.hasFloor(now) && (holder.speaker != message.Speaker || now.Sub(holder.heardAt) < handOverTimeout):
 		receipt.State, receipt.Detail = wire.SpeechBusy, holder.speaker
+	case otherSpeaker != "" && !t.hasEnded:
+		receipt.State, receipt.Detail = wire.SpeechBusy, otherSpeaker
 	case outputError != nil:
 		receipt.State, receipt.Detail = wire.SpeechNoOutput, outputError.Error()
 	default:
