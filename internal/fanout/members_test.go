@@ -305,3 +305,38 @@ func runMemberFaults(t *testing.T, c *fanouttest.Cluster, random *rand.Rand) {
 		}
 	}
 }
+
+func TestFramesAvoidASlowLinkBetweenSites(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 3)
+		viewers := []*fanout.Viewer{openViewer(c.Hubs[5], fanout.Subscription{}), openViewer(c.Hubs[6], fanout.Subscription{})}
+		// From here on, replication over a slow link brings no frame in time.
+		requireRoute := func(start int, avoided [2]mesh.NodeID, acceptors ...mesh.NodeID) {
+			replicateFrames(c, 1, start, start+20, 1, acceptors...)
+			byteCount := c.GetByteCount(avoided[0], avoided[1])
+			replicateFrames(c, 1, start+20, start+25, 1, acceptors...)
+			assert.Less(t, c.GetByteCount(avoided[0], avoided[1])-byteCount, fanouttest.DeltaSize)
+			for _, viewer := range viewers {
+				requireFrames(t, viewer, start, start, start+25)
+			}
+		}
+		c.SetLinks(fanouttest.LinkSlow, 2, 1, 4)
+		requireRoute(0, [2]mesh.NodeID{1, 2}, 3)
+		// If the owner's own link is slow, no member has a better route.
+		c.SetLinks(fanouttest.LinkSlow, 3, 1, 4)
+		requireRoute(25, [2]mesh.NodeID{2, 3})
+	})
+}
+
+func TestOutsiderLeavesASourceAcrossASlowLink(t *testing.T) {
+	fanouttest.RunSites(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetMembers(camera, 1, 1, 2, 0)
+		viewer := openViewer(c.Hubs[6], fanout.Subscription{})
+		c.SetLinks(fanouttest.LinkSlow, 6, 1, 4)
+		replicateFrames(c, 1, 0, 10, 1, 2)
+		byteCount := c.GetByteCount(1, 6)
+		replicateFrames(c, 1, 10, 20, 1, 2)
+		assert.Equal(t, byteCount, c.GetByteCount(1, 6))
+		requireFrames(t, viewer, 0, 0, 20)
+	})
+}

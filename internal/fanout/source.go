@@ -78,23 +78,26 @@ func (s *stream) chooseSource() mesh.NodeID {
 	}
 }
 
-// chooseSourceOfMember returns the owner, unless only the third member hears it. The owner must learn the demand, so
-// the two other members never prefer each other.
+// chooseSourceOfMember returns the owner, unless only the third member hears it, or only the third has a fast link to it. The
+// owner must learn the demand, so the two other members never prefer each other.
 func (s *stream) chooseSourceOfMember() mesh.NodeID {
 	links, other := s.hub.config.Mesh.Links(), s.replica
 	if other == s.hub.self {
 		other = s.standby
 	}
 	owner, _ := mesh.FindState(links, s.owner)
-	if relay, _ := mesh.FindState(links, other); (!owner.Reachable || owner.IsLate) && relay.Hears(s.owner) && s.hasReaderOtherThan(other) {
+	relay, _ := mesh.FindState(links, other)
+	isRelayFaster := owner.IsSlow && !relay.IsSlow && !relay.IsLate && !slices.Contains(relay.SlowPeers, s.owner)
+	if (!owner.Reachable || owner.IsLate || isRelayFaster) && relay.Hears(s.owner) && s.hasReaderOtherThan(other) {
 		return other
 	}
 	return s.owner
 }
 
-// chooseSourceOfOutsider prefers a member that frames can reach. Among those it prefers the one in this node's failure domain,
-// so that a frame crosses no link between sites a second time, and then the owner. If no member is fit, this node is probably
-// the slow one, and keeps its source. Only the source needs an open link: the voters report the others.
+// chooseSourceOfOutsider prefers a member that frames can reach, and then one whose link to this node is not slow. Among those it
+// prefers the one in this node's failure domain, so that a frame crosses no link between sites a second time, and then the owner.
+// If no member is fit, this node is probably the slow one, and keeps its source.
+// Only the source needs an open link: the voters report the others.
 func (s *stream) chooseSourceOfOutsider() mesh.NodeID {
 	chosen, highestRank := s.owner, 0
 	if s.upstream != nil && s.hasMember(s.upstream.node) {
@@ -108,8 +111,11 @@ func (s *stream) chooseSourceOfOutsider() mesh.NodeID {
 		if s.hub.config.Mesh.IsInSameDomain(member) {
 			rank++
 		}
-		if !s.isCutOffFromMembers(member) {
+		if link, _ := mesh.FindState(s.hub.config.Mesh.Links(), member); !link.IsSlow {
 			rank += 2
+		}
+		if !s.isCutOffFromMembers(member) {
+			rank += 4
 		}
 		if rank > highestRank {
 			chosen, highestRank = member, rank

@@ -118,7 +118,7 @@ func selectDegraded(self NodeID, ownReport []NodeID, peers []PeerState) (degrade
 	for _, state := range peers {
 		if state.Reachable {
 			reachable = append(reachable, state.Member.Node)
-			reported = append(reported, state.slowPeers...)
+			reported = append(reported, state.SlowPeers...)
 		}
 	}
 	reportCounts := map[NodeID]int{}

@@ -39,11 +39,11 @@ func TestOnlyAMuchSlowerMinorityIsDegraded(t *testing.T) {
 			}
 			for index, node := range nodes {
 				if isSlowRoundTrip(roundTrips, index, slowMargin) {
-					states[observer].slowPeers = append(states[observer].slowPeers, node)
+					states[observer].SlowPeers = append(states[observer].SlowPeers, node)
 				}
 			}
 		}
-		assert.Equal(t, test.expected, selectDegraded(1, states[0].slowPeers, states[1:]), name)
+		assert.Equal(t, test.expected, selectDegraded(1, states[0].SlowPeers, states[1:]), name)
 	}
 }
 

@@ -127,7 +127,7 @@ func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (medi
 func (d *Detector) GetState(isConnected bool) PeerState {
 	return PeerState{
 		Member: d.member, Reachable: isConnected && d.silentTicks <= d.getSuspectTicks(), Health: d.latest.Health, Reaches: d.latest.Reaches,
-		slowPeers: d.latest.SlowPeers, LatePeers: d.latest.LatePeers, IsLate: d.isLate(),
+		SlowPeers: d.latest.SlowPeers, LatePeers: d.latest.LatePeers, IsLate: d.isLate(),
 	}
 }
 

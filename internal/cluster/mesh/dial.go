@@ -94,7 +94,10 @@ func (m *Mesh) writeConnection(ctx context.Context, p *peer, l lane) error {
 		p.recentSentBytes.Add(int64(byteCount))
 		m.sentBytes.Add(int64(byteCount))
 	})
-	p.setOutbound(l, &queueOutput{encryptor: encryptor, startWrite: writer.startWrite, closeConnection: cancel, measureProgress: writer.measureProgress})
+	p.setOutbound(l, &queueOutput{
+		encryptor: encryptor, startWrite: writer.startWrite, closeConnection: cancel,
+		measureProgress: writer.measureProgress, countSegments: writer.countSegments,
+	})
 	wait.Notify(m.changed)
 	return socket.RunReader(eventloop.PhaseUrgentRead, func() error {
 		// The acceptor sends nothing more, so Read returns when the connection ends.

@@ -51,6 +51,7 @@ type queueOutput struct {
 	startWrite      func()
 	closeConnection func()
 	measureProgress func() (ackedBytes, enteredBytes int64)
+	countSegments   func() SegmentCounts
 	// Only the heartbeat goroutine uses delay.
 	delay laneDelay
 }

@@ -72,9 +72,10 @@ type PeerState struct {
 	IsLate bool
 	// WentSilent is set if the peer became unreachable while its connections were open. Observers get no call for it.
 	WentSilent bool
-
-	// slowPeers lists the nodes that the peer reports as slow.
-	slowPeers []NodeID
+	// SlowPeers lists the nodes that the peer reports as much slower than its others. IsSlow is this node's own report of the
+	// peer, and is set only in Links. Observers get no call for either.
+	SlowPeers []NodeID
+	IsSlow    bool
 	// isStale is set if the link is quiet, or has just stopped being so.
 	isStale bool
 }

@@ -147,7 +147,7 @@ func (m *Mesh) buildView() *view {
 		}
 		switch {
 		case isLocal:
-			link.Health = state.Health
+			link.Health, link.IsSlow = state.Health, slices.Contains(m.heartbeat.SlowPeers, p.node)
 		case link.IsClosed || link.IsConnecting || link.Reachable && reported.Process != 0:
 			state = reported.toState()
 		default:
@@ -206,5 +206,5 @@ func (s PeerState) Equals(other PeerState) bool {
 
 func (s PeerState) isIdentical(other PeerState) bool {
 	return s.Equals(other) && s.IsLate == other.IsLate && s.WentSilent == other.WentSilent && s.IsClosed == other.IsClosed && s.isStale == other.isStale &&
-		slices.Equal(s.slowPeers, other.slowPeers) && slices.Equal(s.LatePeers, other.LatePeers)
+		slices.Equal(s.SlowPeers, other.SlowPeers) && slices.Equal(s.LatePeers, other.LatePeers)
 }

@@ -39,6 +39,8 @@ type Cluster struct {
 	Hubs       map[mesh.NodeID]*fanout.Hub
 	registries map[mesh.NodeID]*prometheus.Registry
 	t          *testing.T
+	// Store is the store of every hub. It is empty unless a test adds frames.
+	Store Store
 }
 
 // Run calls test in a synctest bubble, with a cluster whose hubs each cache up to cacheBytes.
@@ -62,6 +64,7 @@ func runCluster(t *testing.T, nodeCount mesh.NodeID, cacheBytes int64, test func
 			c.registries[node] = prometheus.NewRegistry()
 			hub, err := fanout.New(fanout.Config{
 				Mesh: c.GetTransport(node), CacheBytes: cacheBytes, Logger: slog.New(slog.DiscardHandler), Registerer: c.registries[node],
+				ReadGOP: c.Store.readGOP,
 			})
 			require.NoError(t, err)
 			c.Hubs[node] = hub

@@ -30,6 +30,8 @@ const (
 	LinkDown
 	// LinkFull refuses messages.
 	LinkFull
+	// LinkSlow delivers messages, and both of its nodes report each other as slow.
+	LinkSlow
 )
 
 type link struct {
@@ -50,6 +52,8 @@ type Network struct {
 	handlers  [maxNodeCount + 1]mesh.Handler
 	// IsDegraded holds the peers' verdict on each node.
 	IsDegraded [maxNodeCount + 1]atomic.Bool
+	// HasViewerQueue holds each node's mesh.Health.HasViewerQueue.
+	HasViewerQueue [maxNodeCount + 1]atomic.Bool
 
 	mutex sync.Mutex
 	links [maxNodeCount + 1][maxNodeCount + 1]link
@@ -89,6 +93,17 @@ func (n *Network) listReachable(node mesh.NodeID, timeout time.Duration) (reacha
 		}
 	}
 	return reachable
+}
+
+func (n *Network) listSlowPeers(node mesh.NodeID) (slow []mesh.NodeID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for peer := mesh.NodeID(1); peer <= n.nodeCount; peer++ {
+		if n.getLink(node, peer).state == LinkSlow {
+			slow = append(slow, peer)
+		}
+	}
+	return slow
 }
 
 func (n *Network) deliverMessages(ctx context.Context) {
@@ -131,7 +146,7 @@ func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 	t.network.mutex.Lock()
 	defer t.network.mutex.Unlock()
 	l := t.network.getLink(t.node, to)
-	if l.state == LinkUp {
+	if l.state == LinkUp || l.state == LinkSlow {
 		data := slices.Concat(parts...)
 		l.byteCount += len(data)
 		t.network.queue <- message{t.node, to, data}
@@ -155,8 +170,9 @@ func (t transport) Links() (peers []mesh.PeerState) {
 		if peer != t.node {
 			peers = append(peers, mesh.PeerState{
 				Member: mesh.Member{Node: peer}, Reachable: slices.Contains(reachable, peer), IsLate: !slices.Contains(timely, peer),
-				Health:  mesh.Health{Degraded: t.network.IsDegraded[peer].Load()},
+				Health:  mesh.Health{Degraded: t.network.IsDegraded[peer].Load(), HasViewerQueue: t.network.HasViewerQueue[peer].Load()},
 				Reaches: t.network.listReachable(peer, suspicionDelay),
+				IsSlow:  slices.Contains(t.network.listSlowPeers(t.node), peer), SlowPeers: t.network.listSlowPeers(peer),
 			})
 		}
 	}
