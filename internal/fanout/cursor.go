@@ -27,6 +27,7 @@ type cursor struct {
 	id      SubscriptionID
 	stream  *stream
 	options Options
+	isGuest bool
 	// epoch, sourceDelay and lastSent are those of the frames that the viewer has.
 	epoch       media.Epoch
 	sourceDelay media.SourceDelay
@@ -103,7 +104,7 @@ func (c *cursor) selectEntry(now media.Instant) *entry {
 	}
 	c.chooseVideo(now)
 	for _, series := range media.SeriesByPriority {
-		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current {
+		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current || series == media.SeriesMain && now < c.video.mainHeldUntil {
 			continue
 		}
 		if next := c.selectEntryOf(now, series); next != nil && c.options.Codecs.Contains(next.VideoCodec()) {

@@ -32,7 +32,7 @@ type bandwidthShare struct {
 // claim is one cursor's request for bandwidth.
 type claim struct {
 	cursor *cursor
-	// rank is the number of earlier viewers of the same camera on this node, and order the result of getClaimOrder.
+	// rank is from a rankCounter, and order from getClaimOrder.
 	rank, order int
 	// rates is the bytes per second at each level.
 	rates    [egress.LevelCount]float64
@@ -43,17 +43,34 @@ type claim struct {
 // cutoffs holds the order of the first claim that did not get each level, or math.MaxInt.
 type cutoffs struct{ fullRate, lowRate int }
 
-// getClaimOrder returns the priority of the camera's viewer with that rank. Lower values come first.
-func (s *stream) getClaimOrder(rank int) int {
-	if s.isAlerted {
+// getClaimOrder returns the priority of a cursor. Lower values come first.
+func (c *cursor) getClaimOrder(rank int) int {
+	const classSize = math.MaxInt / 4
+	switch {
+	case c.isGuest:
+		return 2*classSize + rank
+	case c.stream.isAlerted:
 		return rank
+	default:
+		return classSize + rank
 	}
-	return rank + math.MaxInt/2
+}
+
+// rankCounter gives each of a stream's cursors, in their order, the number of earlier ones. Guests and accounts are counted apart.
+type rankCounter struct{ guestCount, accountCount int }
+
+func (r *rankCounter) takeRank(c *cursor) int {
+	count := &r.accountCount
+	if c.isGuest {
+		count = &r.guestCount
+	}
+	*count++
+	return *count - 1
 }
 
 // DivideBandwidth sets the pace of all viewers and the level of each feed, until its next call. Every feed gets its low rate before any
 // gets the full rate. At each level cameras with an alert come first, and then the first viewer of every camera, the second of
-// every camera, and so on. The latest viewers of the largest crowd are therefore the first to drop.
+// every camera, and so on, and guests last. The latest viewers of the largest crowd are therefore the first to drop.
 func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division egress.Division) {
 	h.pacer.bytesPerSecond.Store(int64(limit.Pace))
 	claims := h.listClaims(now)
@@ -76,6 +93,7 @@ func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division e
 		c := &claims[index]
 		c.cursor.setLevel(now, c.level, limit.Pace > 0 && isPaced(c.rank, c.level))
 		division.Demand += c.rates[egress.LevelFull]
+		division.LowRateDemand += c.rates[egress.LevelLowRate]
 		if c.level == egress.LevelLowRate && c.rates[egress.LevelLowRate] >= c.rates[egress.LevelFull] {
 			division.FeedCounts[egress.LevelFull]++
 		} else {
@@ -112,8 +130,10 @@ func (h *Hub) listClaims(now media.Instant) (claims []claim) {
 			continue
 		}
 		s.mutex.Lock()
-		for rank, c := range s.cursors {
-			claims = append(claims, claim{cursor: c, rank: rank, order: s.getClaimOrder(rank), rates: c.estimateLevelRates(now), previous: c.share})
+		var ranks rankCounter
+		for _, c := range s.cursors {
+			rank := ranks.takeRank(c)
+			claims = append(claims, claim{cursor: c, rank: rank, order: c.getClaimOrder(rank), rates: c.estimateLevelRates(now), previous: c.share})
 		}
 		s.mutex.Unlock()
 	}
@@ -153,12 +173,17 @@ func (c *cursor) setLevel(now media.Instant, level egress.Level, isPaced bool) {
 }
 
 // getInitialShare returns the share of a new cursor until the next division. A viewer that resumes a feed is not refused.
-func (s *stream) getInitialShare(now media.Instant, isResuming bool) (share bandwidthShare) {
-	cutoffs, rank := s.hub.cutoffs.Load(), len(s.cursors)
+func (c *cursor) getInitialShare(now media.Instant, isResuming bool) (share bandwidthShare) {
+	cutoffs := c.stream.hub.cutoffs.Load()
 	if cutoffs == nil {
 		return share
 	}
-	switch order := s.getClaimOrder(rank); {
+	var ranks rankCounter
+	for _, earlier := range c.stream.cursors {
+		ranks.takeRank(earlier)
+	}
+	rank := ranks.takeRank(c)
+	switch order := c.getClaimOrder(rank); {
 	case order >= cutoffs.lowRate && isResuming:
 		share.level = egress.LevelKeyframes
 	case order >= cutoffs.lowRate:

@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/egress"
 )
@@ -15,6 +17,8 @@ type videoChoice struct {
 	// isDownlinkLimited is set, at limitedAt, when the connection has no room for this feed's main video.
 	isDownlinkLimited bool
 	limitedAt         media.Instant
+	// slowStartEnd is that of the Subscription. Before mainHeldUntil no main video is sent, because the low rate is about to start.
+	slowStartEnd, mainHeldUntil media.Instant
 	// limitedKeyframe is the newest main keyframe that arrived while the viewer needed the low rate.
 	limitedKeyframe media.Sequence
 	// newestPicture is the earliest capture of the newest picture sent.
@@ -23,8 +27,19 @@ type videoChoice struct {
 	skippedUntil media.SeriesSequences
 }
 
+// lowRateWait is the usual time from a demand for the low rate until the camera has sent its GOP so far.
+const lowRateWait = 500 * time.Millisecond
+
 func isVideoSeries(series media.Series) bool {
 	return series == media.SeriesMain || series == media.SeriesLow
+}
+
+// startSlowly keeps a new viewer's first round trips for the low rate.
+func (c *cursor) startSlowly(now, slowStartEnd media.Instant) {
+	if c.video.slowStartEnd = slowStartEnd; now < slowStartEnd && c.canUseLowRate() && c.isNewTo(media.SeriesMain) {
+		c.video.mainHeldUntil = now.Add(lowRateWait)
+		time.AfterFunc(lowRateWait, c.markPending)
+	}
 }
 
 // needsLowRate reports whether the viewer prefers the low rate whatever the capacity of its connection.
@@ -39,7 +54,7 @@ func (c *cursor) updatePreference(now media.Instant) {
 	switch {
 	case !c.canUseLowRate():
 		preferred, c.video.current = media.SeriesMain, media.SeriesMain
-	case c.video.isDownlinkLimited || c.share.level != egress.LevelFull || c.needsLowRate():
+	case c.video.isDownlinkLimited || c.share.level != egress.LevelFull || now < c.video.slowStartEnd || c.needsLowRate():
 		preferred, c.video.limitedKeyframe = media.SeriesLow, lastKeyframe
 	case lastKeyframe > c.video.limitedKeyframe:
 		preferred = media.SeriesMain
@@ -79,13 +94,14 @@ func (c *cursor) chooseVideo(now media.Instant) {
 }
 
 // findEntryPoint returns the frame with which to resume series, or zero if none is decodable. It is the last
-// one that leaves no interval without pictures, or the newest keyframe for a viewer who is short of capacity.
+// one that leaves no interval without pictures, or the newest keyframe for a viewer who is short of capacity, or was at the previous one.
 func (c *cursor) findEntryPoint(series media.Series) (first media.Sequence) {
 	unsent := c.stream.caches[series].entriesAfter(c.lastSent[series])
 	for index := range unsent {
 		e := &unsent[index]
 		isDecodable := e.IsKeyframe() || e.Sequence == c.lastSent[series]+1
-		if isDecodable && (first == 0 || e.earliestCapture <= c.video.newestPicture || c.video.preferred == media.SeriesLow) {
+		isFirstOutdated := first == 0 || series == media.SeriesMain && first <= c.video.limitedKeyframe
+		if isDecodable && (isFirstOutdated || e.earliestCapture <= c.video.newestPicture || c.video.preferred == media.SeriesLow) {
 			first = e.Sequence
 		}
 	}

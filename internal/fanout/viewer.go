@@ -33,6 +33,10 @@ type Subscription struct {
 	After media.SeriesSequences
 	// IsOnLowRate resumes the low-rate video, until the connection is known to have room for the main video.
 	IsOnLowRate bool
+	// IsGuest gives the viewer the node's bandwidth only after all others.
+	IsGuest bool
+	// SlowStartEnd is the time before which the connection cannot carry the main video. The feed starts on the low rate, if it has one.
+	SlowStartEnd media.Instant
 }
 
 // Item is a frame for one subscription. Its sequence is above that of the previous item of its series, and
@@ -72,11 +76,15 @@ func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request S
 	v.Unsubscribe(id)
 	s := v.hub.lockStream(request.Camera)
 	defer s.mutex.Unlock()
-	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, openedAt: now, onReady: v.onReady}
-	c.share = s.getInitialShare(now, request.After != media.SeriesSequences{})
+	c := &cursor{
+		id: id, stream: s, options: request.Options, isGuest: request.IsGuest, epoch: request.Epoch, lastSent: request.After,
+		enteredAt: now, openedAt: now, onReady: v.onReady,
+	}
+	c.share = c.getInitialShare(now, request.After != media.SeriesSequences{})
 	if request.IsOnLowRate && c.acceptsSeries(media.SeriesLow) {
 		c.video = videoChoice{current: media.SeriesLow, isDownlinkLimited: true, limitedAt: now}
 	}
+	c.startSlowly(now, request.SlowStartEnd)
 	v.cursors, s.cursors = append(v.cursors, c), append(s.cursors, c)
 	v.hub.metrics.cursors.Inc()
 	for _, series := range media.SeriesByPriority {

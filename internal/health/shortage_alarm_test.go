@@ -24,3 +24,9 @@ func TestShortageAlarmNamesLastingBottlenecksAndTheSpoolTime(t *testing.T) {
 		"Unwatched cameras upload slowly. Their spools last at least 3 h.", monitor.listShortageAlarms(state, auth.RoleViewer)[0].Message)
 	require.Contains(t, monitor.listShortageAlarms(state, auth.RoleAdministrator)[0].Message, "the cell near 40.00, -100.00")
 }
+
+func TestShortageAlarmNamesTheNodesThatReduceFeeds(t *testing.T) {
+	alarms := (&Monitor{}).listShortageAlarms(&State{crowdedNames: []string{"node1", "node3"}}, auth.RoleViewer)
+	require.Len(t, alarms, 1)
+	require.Contains(t, alarms[0].Message, "Viewers fill the outgoing bandwidth of node1, node3.")
+}

@@ -21,8 +21,6 @@ const (
 	idleEgressInterval = 250 * time.Millisecond
 	// maxEgressLateness is the lateness of an update that shows a pause of the process.
 	maxEgressLateness = 40 * time.Millisecond
-	// rateTimeConstant smooths the rates that are computed from byte counts.
-	rateTimeConstant = 500 * time.Millisecond
 	// egressAlarmDelay is how long feeds must be reduced before IsReducingFeeds reports it.
 	egressAlarmDelay = 5 * time.Second
 )
@@ -48,22 +46,10 @@ type EgressService struct {
 	// Only Run touches these.
 	regulator                            egress.Regulator
 	meshRate, viewerRate, unmeasuredRate rateMeter
+	loss                                 lossMeter
 	division                             egress.Division
 	// fullRateAt is when every feed last had its full rate.
 	fullRateAt media.Instant
-}
-
-// rateMeter smooths the growth of a counter, in units per second.
-type rateMeter struct {
-	count int64
-	rate  float64
-}
-
-func (m *rateMeter) observeCount(count int64, elapsed time.Duration) float64 {
-	weight := 1 - math.Exp(-float64(elapsed)/float64(rateTimeConstant))
-	m.rate += weight * (float64(count-m.count)/elapsed.Seconds() - m.rate)
-	m.count = count
-	return m.rate
 }
 
 // NewEgressService returns an EgressService that limits nothing.
@@ -105,13 +91,15 @@ func (s *EgressService) updateLimit(now media.Instant, elapsed time.Duration, wa
 	sample := egress.Sample{
 		MeshRate:   s.meshRate.observeCount(s.config.Mesh.GetSentBytes(), elapsed),
 		ViewerRate: s.unmeasuredRate.observeCount(totalBytes-measuredBytes, elapsed),
-		Demand:     s.division.Demand, WasPaused: wasPaused,
+		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, WasPaused: wasPaused,
 	}
 	wasLimiting := s.regulator.IsLimiting()
 	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.
 	isMeasuring := 2*s.viewerRate.observeCount(totalBytes, elapsed) > sample.MeshRate || wasLimiting
 	if isMeasuring {
 		s.measureQueues(now, &sample)
+	} else {
+		s.loss = lossMeter{}
 	}
 	limit := s.regulator.Update(now, sample)
 	if wasLimiting || s.regulator.IsLimiting() {
@@ -139,6 +127,7 @@ func (s *EgressService) measureQueues(now media.Instant, sample *egress.Sample) 
 	delivery := s.config.MeasureDelivery(now)
 	sample.ViewerRate += delivery.BytesPerSecond
 	sample.ViewerDelay, sample.ViewerCount = delivery.Delay, delivery.ConnectionCount
+	sample.PeerLoss, sample.HasRecentLoss = s.loss.observeCounts(s.config.Mesh.CountSegments())
 	peers := s.config.Mesh.MeasureCongestion()
 	if len(peers) == 0 {
 		return

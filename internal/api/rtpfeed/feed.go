@@ -51,6 +51,7 @@ func (f *Feed) FollowFrames(ctx context.Context, handleFrame func(*fanout.Item) 
 		},
 		Camera:      f.Camera,
 		IsOnLowRate: isLow,
+		IsGuest:     f.Access.NewFrameFilter != nil,
 	})
 	admitFrame := func(*media.Frame) bool { return true }
 	if f.Access.NewFrameFilter != nil {

@@ -25,8 +25,8 @@ const (
 	// fullRateRatio and lowRateRatio are the parts of the pace that the mean rates may fill. The rest absorbs keyframes and joins.
 	fullRateRatio = 0.8
 	lowRateRatio  = 0.95
-	// confirmationDuration is the age of a limit below which it takes no frames from a viewer, and refuses none.
-	confirmationDuration = 2 * time.Second
+	// A limit is confirmed by a second cut within confirmationDuration. Until then it takes no frame from a viewer, and refuses none.
+	confirmationDuration = 5 * time.Second
 	// minLimitDuration keeps a limit that only smooths the keyframes of a crowd.
 	minLimitDuration = 10 * time.Second
 	// The capacity doubles in growthPeriod without a queue. Any sign of one suspends that for growthPause, which exceeds a usual GOP.
@@ -36,6 +36,8 @@ const (
 	noEffectDuration  = 3 * time.Second
 	minIgnoreDuration = 10 * time.Second
 	maxIgnoreDuration = 160 * time.Second
+	// Below minLossLoad of the capacity at the first cut, loss comes from bursts that a lower mean rate would not end.
+	minLossLoad = 0.7
 	// peakSampleCount is the number of samples whose highest throughput is taken for the capacity.
 	peakSampleCount = int(500 * time.Millisecond / Interval)
 )
@@ -57,10 +59,12 @@ type Regulator struct {
 	sampleCount int
 
 	// capacity is in bytes per second, for viewers and mesh together. It is zero without a limit.
-	capacity float64
+	capacity      float64
+	firstCapacity float64
 	// cutCapacity is its value after the last cut, and previousCapacity before the first cut of the current congestion.
 	cutCapacity, previousCapacity float64
-	limitedAt, cutAt, delayedAt   media.Instant
+	cutAt, delayedAt              media.Instant
+	isConfirmed                   bool
 	// congestedAt is the first cut of the current congestion, or zero.
 	congestedAt media.Instant
 	// grownDuration is the time without a queue since the last cut, up to updatedAt.
@@ -83,6 +87,9 @@ func (r *Regulator) HasViewerQueue() bool {
 func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	r.throughputs[r.sampleCount%peakSampleCount] = sample.ViewerRate + sample.MeshRate
 	r.sampleCount++
+	if r.IsLimiting() && slices.Max(r.throughputs[:]) < minLossLoad*r.firstCapacity {
+		sample.PeerLoss = 0
+	}
 	isDelayed, isCongested := r.signal.classifySample(now, &sample)
 	switch {
 	case now < r.ignoreUntil || !isDelayed:
@@ -96,18 +103,17 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 			r.cutCapacityToThroughput(now)
 		}
 	}
-	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && sample.PeerDelay > delayThreshold/2 && !sample.WasPaused {
+	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && (isDelayed || sample.PeerDelay > delayThreshold/2) && !sample.WasPaused {
 		r.burstsUntil = now.Add(minLimitDuration)
 	}
 	if !r.IsLimiting() {
 		return Limit{}
 	}
 	pace := r.getPace(sample.MeshRate)
-	limit := Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, LowRateBudget: lowRateRatio * pace}
-	if now.Sub(r.limitedAt) < confirmationDuration {
-		limit.LowRateBudget = math.Inf(1)
+	if !r.isConfirmed {
+		return Limit{Pace: max(pace, sample.LowRateDemand/fullRateRatio), FullRateBudget: fullRateRatio * pace, LowRateBudget: math.Inf(1)}
 	}
-	return limit
+	return Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, LowRateBudget: lowRateRatio * pace}
 }
 
 func (r *Regulator) getPace(meshRate float64) float64 {
@@ -116,9 +122,10 @@ func (r *Regulator) getPace(meshRate float64) float64 {
 
 func (r *Regulator) cutCapacityToThroughput(now media.Instant) {
 	capacity := slices.Max(r.throughputs[:])
+	r.isConfirmed = r.IsLimiting() && (r.isConfirmed || now.Sub(r.cutAt) < confirmationDuration)
 	switch {
 	case !r.IsLimiting():
-		r.limitedAt, r.congestedAt, r.previousCapacity = now, now, 0
+		r.congestedAt, r.previousCapacity, r.firstCapacity = now, 0, capacity
 	case r.congestedAt == 0:
 		// The acks do not yet cover the congestion, and the port has just carried about the capacity.
 		r.congestedAt, r.previousCapacity, capacity = now, r.capacity, cutRatio*r.capacity

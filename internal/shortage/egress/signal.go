@@ -9,6 +9,10 @@ import (
 const (
 	// delayThreshold is the queueing delay that counts as a sign of congestion.
 	delayThreshold = 40 * time.Millisecond
+	// minDelay exceeds the waits for the ticks of two event loops.
+	minDelay = 10 * time.Millisecond
+	// lossThreshold is the same for the share of lost packets.
+	lossThreshold = 0.02
 	// meshSignDuration is how long a sign that peers confirm must last. It is below the time in which they find a node degraded.
 	meshSignDuration = 150 * time.Millisecond
 	// Viewers alone show a congestion, as on a port of their own, if minViewerCount of them have a sign for viewerSignDuration.
@@ -32,15 +36,19 @@ type Delivery struct {
 type Sample struct {
 	// ViewerRate is what the viewers receive, and MeshRate what goes to other nodes.
 	ViewerRate, MeshRate float64
-	// Demand is what the viewers would receive with no limit. It is needed only while there is one.
-	Demand float64
+	// Demand and LowRateDemand are from the last Division.
+	Demand, LowRateDemand float64
 	// ViewerDelay is the queueing delay that nine in ten of ViewerCount connections have at least.
 	ViewerDelay time.Duration
 	ViewerCount int
 	// PeerDelay is the least queueing delay of a round trip with another node.
 	PeerDelay time.Duration
-	// HasMeshBacklog is set while video waits on the way to every peer. A port with a short or fair queue delays no heartbeat and
-	// no small flow, so its congestion shows only here.
+	// PeerLoss is the least share of recent segments to another node that were retransmissions. A short queue drops, and hardly delays.
+	PeerLoss float64
+	// HasRecentLoss is set if any segment to another node has lately been retransmitted.
+	HasRecentLoss bool
+	// HasMeshBacklog is set while video waits on the way to every peer. A fair queue delays no heartbeat and no small flow, so its
+	// congestion shows only here.
 	HasMeshBacklog bool
 	// WasPaused is set if this process has not run for a part of the interval.
 	WasPaused bool
@@ -57,9 +65,11 @@ func (s *signal) classifySample(now media.Instant, sample *Sample) (isDelayed, i
 	if sample.WasPaused {
 		s.voidUntil = now.Add(pauseDuration)
 	}
-	// The round trip with a peer includes the peer's queue. The viewers show whether some of it is this node's.
-	isValid, delaysPeers := now >= s.voidUntil, sample.PeerDelay > delayThreshold && sample.ViewerDelay > delayThreshold/4
-	meshDuration := trackSign(now, &s.meshSince, isValid && (sample.HasMeshBacklog || delaysPeers))
+	// The round trip with a peer includes the peer's queue. The viewers show whether some of it is this node's. A queue that
+	// overflows is a sign however short it is.
+	isValid := now >= s.voidUntil
+	delaysPeers := sample.ViewerDelay > minDelay && (sample.PeerDelay > delayThreshold || sample.PeerDelay > minDelay && sample.HasRecentLoss)
+	meshDuration := trackSign(now, &s.meshSince, isValid && (sample.HasMeshBacklog || sample.PeerLoss > lossThreshold || delaysPeers))
 	viewerDuration := trackSign(now, &s.viewersSince, isValid && sample.ViewerDelay > delayThreshold && sample.ViewerCount >= minViewerCount)
 	return s.meshSince != 0 || s.viewersSince != 0, meshDuration >= meshSignDuration || viewerDuration >= viewerSignDuration
 }

@@ -1,0 +1,90 @@
+package fanout_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/fanout/fanouttest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/egress"
+)
+
+func TestGuestsYieldToALaterViewerWithAnAccount(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		hub, guest := c.Hubs[1], fanout.Subscription{IsGuest: true}
+		guests := []*fanout.Viewer{openViewer(hub, guest), openViewer(hub, guest), openViewer(hub, guest)}
+		replicateFrames(c, 1, 0, 70, 1)
+		// The camera has no low rate, and one feed needs about 190 kB/s.
+		limit := egress.Limit{Pace: 1e6, FullRateBudget: 520e3, LowRateBudget: 520e3}
+		hub.DivideBandwidth(media.Now(), limit)
+		dispatcher, lateGuest, resumingGuest := openViewer(hub, fanout.Subscription{}), openViewer(hub, guest), resumeAfter(65)
+		resumingGuest.IsGuest = true
+		resumed := openViewer(hub, resumingGuest)
+		limit.FullRateBudget, limit.LowRateBudget = 600e3, 600e3
+		time.Sleep(egress.Interval)
+		hub.DivideBandwidth(media.Now(), limit)
+		var levels []egress.Level
+		for _, viewer := range append(guests, dispatcher, lateGuest, resumed) {
+			levels = append(levels, max(viewer.GetLevel(1), egress.LevelLowRate))
+		}
+		const low, keyframes = egress.LevelLowRate, egress.LevelKeyframes
+		assert.Equal(t, []egress.Level{low, keyframes, keyframes, low, egress.LevelRefused, keyframes}, levels)
+		assert.Empty(t, takeItems(lateGuest))
+	})
+}
+
+func TestFeedInSlowStartWaitsForTheLowRateAndThenTakesTheMainVideo(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		replicateFrames(c, 1, 0, 10, 1)
+		request := fanout.Subscription{Options: fanout.Options{FurtherSeries: media.NewSeriesSet(media.SeriesLow)}, SlowStartEnd: media.Now().Add(time.Second)}
+		viewer := openViewer(c.Hubs[1], request)
+		assert.Empty(t, takeItems(viewer))
+		assert.True(t, c.Hubs[1].Demand(camera).Has(media.DemandLow))
+		var tracks []media.Track
+		for index := 10; index < 70; index++ {
+			low := fanouttest.NewDelivery(camera, index-10)
+			low.Track, low.Sequence = media.TrackLowVideo, low.Sequence+media.SeriesLow.Sequences().Start
+			c.Hubs[1].Publish(1, low)
+			replicateFrames(c, 1, index, index+1, 1)
+			for _, item := range takeItems(viewer) {
+				tracks = append(tracks, item.Frame.Track)
+			}
+		}
+		assert.NotContains(t, tracks[:50], media.TrackVideo)
+		assert.NotContains(t, tracks[51:], media.TrackLowVideo)
+	})
+}
+
+func TestFeedInSlowStartGetsTheLastPictureOfACameraWithoutALowRate(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		request := fanout.Subscription{Options: fanout.Options{FurtherSeries: media.NewSeriesSet(media.SeriesLow)}, SlowStartEnd: media.Now().Add(time.Second)}
+		viewer := openViewer(c.Hubs[1], request)
+		assert.Empty(t, takeItems(viewer))
+		time.Sleep(501 * time.Millisecond)
+		requireFrames(t, viewer, 0, 0, 10)
+	})
+}
+
+func TestReturnToTheMainVideoSendsNoEarlierGOP(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		options := fanout.Options{FurtherSeries: media.NewSeriesSet(media.SeriesLow), IsDecoderLimited: true}
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{Options: options})
+		for index := range 60 {
+			low := fanouttest.NewDelivery(camera, index)
+			low.Track, low.Sequence = media.TrackLowVideo, low.Sequence+media.SeriesLow.Sequences().Start
+			c.Hubs[1].Publish(1, low)
+			c.PublishFrames(camera, 1, 1, index, index+1)
+			takeItems(viewer)
+			time.Sleep(fanouttest.FrameInterval / 2)
+		}
+		options.IsDecoderLimited = false
+		viewer.SetOptions(media.Now(), 1, options)
+		// This keyframe is newer than the last low-rate picture.
+		c.PublishFrames(camera, 1, 1, 60, 61)
+		requireFrames(t, viewer, 60, 60, 61)
+	})
+}
