@@ -40,6 +40,8 @@ type viewerConnection struct {
 	// lastFrameAt and confirmedAt are on the same scale. confirmed receives a value when the node confirms that it stands by.
 	lastFrameAt, confirmedAt atomic.Int64
 	confirmed                chan struct{}
+	// roundTrip is the time.Duration of the latest protocol.NoticeRoundTrip.
+	roundTrip atomic.Int64
 	// node is the latest protocol.NoticeNode, or nil.
 	node atomic.Pointer[protocol.Notice]
 	// primary is the connection for which this one stands by, or nil.
@@ -147,6 +149,8 @@ func (c *viewerConnection) handleRecord(recordType protocol.RecordType, body []b
 func (c *viewerConnection) handleNotice(notice protocol.Notice) {
 	if notice.Type == protocol.NoticeNode {
 		c.node.Store(new(notice))
+	} else if notice.Type == protocol.NoticeRoundTrip {
+		c.roundTrip.Store(int64(time.Duration(notice.DelayMs) * time.Millisecond))
 	}
 	if primary := c.primary.Load(); primary != nil {
 		c.handleStandbyNotice(primary, &notice)

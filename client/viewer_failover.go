@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// silenceTimeout is how long a node may send nothing before the viewer looks for another.
-	silenceTimeout = 7 * protocol.HeartbeatInterval / 2
+	// silenceTimeout is how long a node may send nothing before the viewer looks for another. silenceRoundTrips are
+	// added, in which TCP repairs a loss and the loss of its retransmission.
+	silenceTimeout    = 7 * protocol.HeartbeatInterval / 2
+	silenceRoundTrips = 4
 	// attemptDelay is the time after which a connection attempt is joined by one to the next address.
 	// It doubles after each pass over the addresses, up to maxAttemptDelay.
 	attemptDelay    = 100 * time.Millisecond
@@ -97,12 +99,12 @@ func (c *viewerConnection) waitForFailure(ctx context.Context) (isSilent bool) {
 	for {
 		select {
 		case <-timer.C:
-			silence := c.getSilence()
-			if silence >= silenceTimeout {
+			remaining := c.getSilenceTimeout() - c.getSilence()
+			if remaining <= 0 {
 				return true
 			}
 			ended, redirected = c.ended, c.redirected
-			timer.Reset(silenceTimeout - silence)
+			timer.Reset(remaining)
 			continue
 		case <-ended:
 		case <-redirected:
@@ -112,12 +114,16 @@ func (c *viewerConnection) waitForFailure(ctx context.Context) (isSilent bool) {
 	}
 }
 
+func (c *viewerConnection) getSilenceTimeout() time.Duration {
+	return silenceTimeout + silenceRoundTrips*time.Duration(c.roundTrip.Load())
+}
+
 func (c *viewerConnection) isResponsive() bool {
 	select {
 	case <-c.ended:
 		return false
 	default:
-		return c.getSilence() < silenceTimeout
+		return c.getSilence() < c.getSilenceTimeout()
 	}
 }
 

@@ -42,3 +42,23 @@ func TestAcceptedConnectionHasBBRExactlyIfTheSelectionSucceeded(t *testing.T) {
 		return err
 	}))
 }
+
+func TestRestartKeepsTheAlgorithm(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, callWithDescriptor(t, conn, func(descriptor int) error {
+		require.NoError(t, unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+		for expected := "reno"; ; expected = "bbr" {
+			require.NoError(t, tcpcongestion.RestartBBR(descriptor))
+			algorithm, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			require.Equal(t, expected, algorithm)
+			if expected == "bbr" || tcpcongestion.SelectBBR(descriptor) != nil {
+				return err
+			}
+		}
+	}))
+}

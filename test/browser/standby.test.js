@@ -3,16 +3,11 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
-import { mockWebSocket } from "./harness/websocket.js";
+import { encodeNotice, mockWebSocket } from "./harness/websocket.js";
 
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
 after(() => Promise.all([browser.close(), cluster.stop()]));
-
-function encodeNotice(notice) {
-  const body = Buffer.from(JSON.stringify(notice));
-  return Buffer.from([2, 0, 0, body.length >> 8, body.length & 0xff, ...body]);
-}
 
 /** Opens a feed on mock nodes, each of which names the next for a standby connection. Returns the page's connections. */
 async function openFeed(testContext) {

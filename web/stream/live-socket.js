@@ -1,13 +1,15 @@
 import { raceAddresses, sleep } from "../lib/async.js";
 import { API_PREFIX, getAddresses, getToken, lacksQuorum, preferAddress } from "../lib/request.js";
-import { sendRequest, StandbySocket } from "./standby-socket.js";
+import { CONNECT_TIMEOUT_MS, sendRequest, StandbySocket } from "./standby-socket.js";
 
 /** @typedef {{path: string, protocol: string, silenceTimeoutMs: number}} SocketOptions */
 
 /** A working node sends something every 100 ms, in messages sized for the viewer's link. */
 const VIDEO_OPTIONS = { path: "/live", protocol: "fieldcam.live.v2", silenceTimeoutMs: 350 };
+/** The silence timeout grows by these round trips, in which TCP repairs a loss and the loss of its retransmission. */
+const SILENCE_ROUND_TRIPS = 4;
 const CHECK_INTERVAL_MS = 50;
-const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: 3000 };
+const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: CONNECT_TIMEOUT_MS };
 const MIN_RETRY_DELAY_MS = 100;
 const MAX_RETRY_DELAY_MS = 2000;
 /** Stands for the standby socket in a list of addresses. */
@@ -22,6 +24,7 @@ export class LiveSocket {
   #socket;
   #address = "";
   #lastMessageAt = -Infinity;
+  #roundTripMs = 0;
   #isRedirected = false;
   #isSearchingQuorum = false;
   /** The node that the next connection tries first, or empty. */
@@ -47,6 +50,11 @@ export class LiveSocket {
   /** @param {import("./standby-socket.js").NodeNotice} notice */
   setNode(notice) {
     this.#standby?.setPrimary(notice);
+  }
+
+  /** @param {number} roundTripMs As the node has measured it on the current socket. */
+  setRoundTrip(roundTripMs) {
+    this.#roundTripMs = roundTripMs;
   }
 
   /**
@@ -100,7 +108,7 @@ export class LiveSocket {
   }
 
   #isHealthy() {
-    const isSilent = performance.now() - this.#lastMessageAt > this.#options.silenceTimeoutMs;
+    const isSilent = performance.now() - this.#lastMessageAt > this.#options.silenceTimeoutMs + SILENCE_ROUND_TRIPS * this.#roundTripMs;
     return this.#socket?.readyState === WebSocket.OPEN && !isSilent && !this.#isRedirected;
   }
 
@@ -154,6 +162,7 @@ export class LiveSocket {
     this.#socket = socket;
     this.#address = address;
     this.#isRedirected = false;
+    this.#roundTripMs = standby?.roundTripMs ?? 0;
     this.#targetAddress = "";
     this.#standby?.setPrimary(standby?.node);
     this.#lastMessageAt = performance.now();

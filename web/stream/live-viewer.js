@@ -158,6 +158,8 @@ export class LiveViewer {
       this.#socket.changeNode(notice.addresses?.[0]);
     } else if (notice.type === "node") {
       this.#socket.setNode(notice);
+    } else if (notice.type === "round_trip") {
+      this.#socket.setRoundTrip(notice.delay_ms ?? 0);
     } else if (notice.type === "no_quorum") {
       this.#socket.searchQuorum();
     } else if (notice.type === "state" && subscription) {

@@ -11,7 +11,8 @@ export const RECORD_ACK_REQUEST = 3;
  */
 const MIN_DELAY_MS = 1000;
 const MAX_DELAY_MS = 16000;
-const CONNECT_TIMEOUT_MS = 3000;
+/** Covers DNS, TCP, TLS and the upgrade over a geostationary satellite. */
+export const CONNECT_TIMEOUT_MS = 5000;
 /** A standby node sends something every second. */
 const SILENCE_TIMEOUT_MS = 3500;
 /** The age up to which a frame shows that the primary node works, and a notice that the standby does. */
@@ -25,6 +26,7 @@ export const RECENT_MS = 100;
  * @property {WebSocket} socket
  * @property {RecordParser} parser
  * @property {NodeNotice} [node]
+ * @property {number} [roundTripMs]
  * @property {number} lastMessageAt
  * @property {number} confirmedAt
  * @property {() => void} [onConfirmed]
@@ -145,6 +147,8 @@ export class StandbySocket {
       const notice = type === RECORD_NOTICE ? parseJSON(body) : {};
       if (notice.type === "node") {
         connection.node = notice;
+      } else if (notice.type === "round_trip") {
+        connection.roundTripMs = notice.delay_ms;
       } else if (notice.type === "redirect") {
         connection.socket.close();
       } else if (notice.type === "standby" || notice.type === "primary_late") {

@@ -8,7 +8,11 @@ import (
 
 const (
 	// sampleDuration is how long a connection must be saturated for its throughput to count as its capacity.
-	sampleDuration = 250 * time.Millisecond
+	// On a long link that is sampleRoundTrips, so that one retransmission is not taken for a low capacity.
+	sampleDuration   = 250 * time.Millisecond
+	sampleRoundTrips = 4
+	// slowStartRoundTrips is the time in which TCP's window grows from 10 packets to megabytes. Throughput before then is no capacity.
+	slowStartRoundTrips = 10
 	// probeInterval is the time without a sample after which padding saturates a connection on the low rate.
 	probeInterval = 4 * time.Second
 	// maxProbeQueueDelay is the queueing delay at which a probe adds no more padding.
@@ -31,6 +35,8 @@ type transfer struct {
 type capacityMeter struct {
 	// total sums consecutive saturated transfers without the longest, which may be a pause of the viewer.
 	total, longest transfer
+	// startedAt is when the connection got its first feed.
+	startedAt media.Instant
 	// capacity is the last sample, in bytes per second.
 	capacity    float64
 	nextProbeAt media.Instant
@@ -38,9 +44,9 @@ type capacityMeter struct {
 	probeStart, probeEnd int64
 }
 
-// addTransfer reports whether added, which ends at ackedBytes, completes a sample.
-func (m *capacityMeter) addTransfer(now media.Instant, added transfer, ackedBytes int64) bool {
-	if added.isSaturated {
+// addTransfer reports whether added, which ends at the last ack of w, completes a sample.
+func (m *capacityMeter) addTransfer(now media.Instant, added transfer, w *window) bool {
+	if added.isSaturated && now.Sub(m.startedAt) >= slowStartRoundTrips*w.getRoundTrip() {
 		if added.duration > m.longest.duration {
 			added, m.longest = m.longest, added
 		}
@@ -49,16 +55,20 @@ func (m *capacityMeter) addTransfer(now media.Instant, added transfer, ackedByte
 	} else {
 		m.total, m.longest = transfer{}, transfer{}
 	}
-	endsProbe := m.probeEnd != 0 && ackedBytes >= m.probeEnd
+	endsProbe := m.probeEnd != 0 && w.ackedBytes >= m.probeEnd
 	if endsProbe {
 		m.probeEnd = 0
 	}
-	if m.total.byteCount == 0 || m.total.duration < sampleDuration && !endsProbe {
+	if m.total.byteCount == 0 || m.total.duration < getSampleDuration(w) && !endsProbe {
 		return false
 	}
 	capacity := float64(m.total.byteCount) / max(m.total.duration, time.Millisecond).Seconds()
-	*m = capacityMeter{capacity: capacity, nextProbeAt: now.Add(probeInterval)}
+	*m = capacityMeter{startedAt: m.startedAt, capacity: capacity, nextProbeAt: now.Add(probeInterval)}
 	return true
+}
+
+func getSampleDuration(w *window) time.Duration {
+	return max(sampleDuration, sampleRoundTrips*w.getRoundTrip())
 }
 
 func (m *capacityMeter) isProbeDue(now media.Instant) bool {
@@ -68,7 +78,7 @@ func (m *capacityMeter) isProbeDue(now media.Instant) bool {
 // startProbe starts a probe that is large enough to confirm capacity, in bytes per second.
 func (m *capacityMeter) startProbe(now media.Instant, w *window, capacity float64) {
 	m.nextProbeAt = now.Add(probeInterval)
-	m.probeStart, m.probeEnd = w.sentBytes, w.sentBytes+minWindowSize+int64(capacity*sampleDuration.Seconds())
+	m.probeStart, m.probeEnd = w.sentBytes, w.sentBytes+minWindowSize+int64(capacity*getSampleDuration(w).Seconds())
 }
 
 func (m *capacityMeter) isProbing(w *window) bool { return w.sentBytes < m.probeEnd }
@@ -79,6 +89,6 @@ func (m *capacityMeter) needsPadding(now media.Instant, w *window) bool {
 	if !m.isProbing(w) || w.queueDelay(now) > maxProbeQueueDelay {
 		return false
 	}
-	initialBytes := 2*paddingSize + int64(m.capacity*w.minRoundTrip.Seconds())
+	initialBytes := 2*paddingSize + int64(m.capacity*w.getRoundTrip().Seconds())
 	return w.sentBytes-m.probeStart < initialBytes+probeGrowth*max(w.ackedBytes-m.probeStart, 0)
 }

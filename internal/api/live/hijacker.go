@@ -13,6 +13,7 @@ import (
 type Socket interface {
 	RunReader(phase eventloop.Phase, readLoop func() error) error
 	WriteBatch(write func() error) (isBlocked bool, err error)
+	CallWithDescriptor(operation func(descriptor int) error) error
 	Close() error
 }
 

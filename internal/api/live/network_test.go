@@ -40,6 +40,8 @@ func (s memorySocket) RunReader(_ eventloop.Phase, readLoop func() error) error 
 
 func (memorySocket) WriteBatch(write func() error) (isBlocked bool, err error) { return false, write() }
 
+func (memorySocket) CallWithDescriptor(func(int) error) error { return nil }
+
 // memoryListener is one node's listener. Closing it also breaks its connections, as a crash does.
 type memoryListener struct {
 	ctx      context.Context

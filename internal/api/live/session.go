@@ -61,6 +61,7 @@ type session struct {
 	writer    recordWriter
 	meter     capacityMeter
 	clock     viewerClock
+	longLink  longLink
 
 	viewer   *fanout.Viewer
 	feeds    map[fanout.SubscriptionID]*feed
@@ -119,6 +120,7 @@ func (s *session) startWrites() {
 	s.refreshAccess(now)
 	// This request measures the round trip before any frame is queued.
 	s.writer.writeAckRequest(now)
+	s.prepareSlowStart(now)
 	s.writer.lastWriteAt, s.noticesDueAt, s.ackDeadline = now, now.Add(protocol.HeartbeatInterval), now.Add(stallTimeout)
 	s.replyTask.Schedule()
 	s.timerTask.Schedule()
@@ -185,6 +187,7 @@ func (s *session) queueFrames(now media.Instant) {
 	for s.writer.window.isOpen(now) && !s.writer.isFull() {
 		item, found := s.viewer.TakeItem(now)
 		if !found {
+			s.padSlowStart(now)
 			s.probeCapacity(now)
 			break
 		}
@@ -239,7 +242,8 @@ func (s *session) handleRequest(request receivedRequest) error {
 			return invalidRequestError("ack without an ack request")
 		}
 		s.ackDeadline = request.receivedAt.Add(stallTimeout)
-		if s.meter.addTransfer(request.receivedAt, read, s.writer.window.ackedBytes) {
+		s.adaptToRoundTrip(request.receivedAt)
+		if s.meter.addTransfer(request.receivedAt, read, &s.writer.window) {
 			s.viewer.SetCapacity(request.receivedAt, s.meter.capacity)
 		}
 	case protocol.RequestUpdate:
@@ -276,12 +280,15 @@ func (s *session) openFeed(request receivedRequest) error {
 		return err
 	}
 	s.closeFeed(request.Subscription)
+	s.meter.startedAt = cmp.Or(s.meter.startedAt, request.receivedAt)
 	s.viewer.AddSubscription(request.receivedAt, request.Subscription, fanout.Subscription{
-		Options:     parseOptions(&request.Request),
-		Camera:      request.Camera,
-		Epoch:       request.Epoch,
-		After:       request.LastSequences(),
-		IsOnLowRate: request.OnLowRate,
+		Options:      parseOptions(&request.Request),
+		Camera:       request.Camera,
+		Epoch:        request.Epoch,
+		After:        request.LastSequences(),
+		IsOnLowRate:  request.OnLowRate,
+		IsGuest:      s.access.NewFrameFilter != nil,
+		SlowStartEnd: s.getSlowStartEnd(),
 	})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
 	if s.access.NewFrameFilter != nil {

@@ -13,11 +13,14 @@ const (
 	minWindowSize     = 16 << 10
 	initialWindowSize = 32 << 10
 	maxWindowSize     = 4 << 20
+	// initialByteRate sizes the first window of a long link, so that it does not hold back TCP's slow start.
+	initialByteRate = 600e3
 	// maxWindowGrowth is the most that the window grows per acknowledged byte.
 	maxWindowGrowth = 4
-	// targetQueueDelay is the time for which bytes may wait in socket buffers and on the link.
+	// targetQueueDelay is the time for which bytes may wait in socket buffers and on the link, besides one round trip for
+	// a retransmission.
 	targetQueueDelay = 200 * time.Millisecond
-	// maxQueueDelay closes the window whatever its size, when the link has slowed down suddenly.
+	// maxQueueDelay closes the window whatever its size, with the same allowance, when the link has slowed down suddenly.
 	maxQueueDelay = 500 * time.Millisecond
 	// ackInterval is the longest time between ack requests. Acks also refresh the clock offset.
 	ackInterval       = 250 * time.Millisecond
@@ -56,7 +59,15 @@ func newWindow() window {
 
 // isOpen reports whether another frame may be sent. A frame is never split by the window.
 func (w *window) isOpen(now media.Instant) bool {
-	return w.sentBytes-w.ackedBytes < w.size && w.queueDelay(now) <= maxQueueDelay
+	return w.sentBytes-w.ackedBytes < w.size && w.queueDelay(now) <= max(maxQueueDelay, w.getRoundTrip()+targetQueueDelay)
+}
+
+// getRoundTrip returns the shortest round trip, up to protocol.MaxRoundTrip. It is zero before the first ack.
+func (w *window) getRoundTrip() time.Duration {
+	if w.lastAckAt == 0 {
+		return 0
+	}
+	return min(w.minRoundTrip, protocol.MaxRoundTrip)
 }
 
 // queueDelay returns by how much the oldest unanswered request has exceeded the shortest round trip.
@@ -108,12 +119,15 @@ func (w *window) handleAck(now media.Instant) (transfer, bool) {
 	w.outstanding = slices.Delete(w.outstanding, 0, 1)
 	roundTrip := max(now.Sub(request.sentAt), time.Microsecond)
 	w.minRoundTrip = min(w.minRoundTrip, roundTrip)
-	targetRoundTrip := w.minRoundTrip + targetQueueDelay
+	targetRoundTrip := w.minRoundTrip + max(w.getRoundTrip(), targetQueueDelay)
 	estimate := request.bytesInFlight * int64(targetRoundTrip) / int64(roundTrip)
 	if roundTrip > targetRoundTrip {
 		w.size = max(min(w.size, estimate), minWindowSize)
 	} else {
 		w.size = min(max(w.size, estimate), w.size+maxWindowGrowth*(request.offset-w.ackedBytes), maxWindowSize)
+	}
+	if w.lastAckAt == 0 {
+		w.size = max(w.size, int64(initialByteRate*min(roundTrip, protocol.MaxRoundTrip).Seconds()))
 	}
 	wasQueued := request.sentAt.Add(w.minRoundTrip) < w.lastAckAt
 	read := transfer{byteCount: request.offset - w.ackedBytes, duration: now.Sub(w.lastAckAt), isSaturated: wasQueued || !request.followsIdle}

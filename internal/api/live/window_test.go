@@ -67,3 +67,22 @@ func TestSlowCallbackIsNotTakenForDeadNode(t *testing.T) {
 		assert.Positive(t, f.GetMetric(1, "gaps_total"))
 	})
 }
+
+func TestViewerOnALongLinkKeepsTheMainVideoAndItsConnectionThroughARetransmission(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const roundTrip = 600 * time.Millisecond
+		f.startTrackCamera(1)
+		viewer := f.newViewer(6000, furtherTracks...)
+		viewer.link.delay.Store(int64(roundTrip))
+		feed := viewer.openScreen(1)
+		time.Sleep(6 * time.Second)
+		assert.Zero(t, feed.takeStatistics().switchCount)
+		time.Sleep(10 * time.Second)
+		assert.Less(t, feed.assertSwitches(t, 0, client.TrackVideo).peakPictureAge, roundTrip+200*time.Millisecond)
+		f.listeners["localhost:1"].paused.Store(true)
+		time.Sleep(2 * roundTrip)
+		f.listeners["localhost:1"].paused.Store(false)
+		time.Sleep(5 * time.Second)
+		assert.EqualValues(t, 1, viewer.connectCount.Load())
+	})
+}

@@ -14,3 +14,9 @@ export async function mockWebSocket(page, pathSuffix, handler) {
     });
   }, pathSuffix);
 }
+
+/** Returns a notice record of the live protocol. */
+export function encodeNotice(notice) {
+  const body = Buffer.from(JSON.stringify(notice));
+  return Buffer.from([2, 0, 0, body.length >> 8, body.length & 0xff, ...body]);
+}

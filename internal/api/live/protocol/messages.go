@@ -19,6 +19,8 @@ const (
 	HeartbeatInterval = 100 * time.Millisecond
 	// StandbyInterval replaces it on a connection that stands by.
 	StandbyInterval = time.Second
+	// MaxRoundTrip is the longest round trip that windows and timeouts follow.
+	MaxRoundTrip = time.Second
 	// MaxSubscriptions limits the open feeds of one connection.
 	MaxSubscriptions = 256
 	// MaxRequestSize limits a Request, in bytes.
@@ -111,6 +113,8 @@ const (
 	NoticeState NoticeType = "state"
 	// NoticeSourceDelay gives the media.SourceDelay of a subscription's following frames. Until one comes, it is the default.
 	NoticeSourceDelay NoticeType = "source_delay"
+	// NoticeRoundTrip gives the connection's shortest round trip in DelayMs, unless that is negligible.
+	NoticeRoundTrip NoticeType = "round_trip"
 	// NoticeEnded says that the node refused or ended a subscription, and why.
 	NoticeEnded NoticeType = "ended"
 	// NoticeRedirect advises the viewer to move to another node, which Addresses may name. The connection goes on meanwhile.
