@@ -31,6 +31,17 @@ func SpareCapacity[T any](items []T, count int) {
 	Elements(items[len(items):min(len(items)+count, cap(items))])
 }
 
+// Pages prefetches the first lines of data in each memory page, for a copy or a cipher that follows. The CPU's own prefetcher
+// then loads the rest, which it does not do across a page boundary. Prefetching every line would wait for most of them.
+func Pages(data []byte) {
+	const pageSize, leadingBytes = 4096, 256
+	for len(data) > 0 {
+		size := min(len(data), pageSize-int(uintptr(unsafe.Pointer(&data[0]))%pageSize))
+		Elements(data[:min(size, leadingBytes)])
+		data = data[size:]
+	}
+}
+
 // Elements prefetches all elements of items.
 func Elements[T any](items []T) {
 	if len(items) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
@@ -83,7 +84,10 @@ func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*exte
 	for i := range commit.extents {
 		frameCount := commit.extents[i].Sequences.Len()
 		w.checksum, w.checksumEnd = 0, len(w.staging.data)
-		for _, frame := range frames[:frameCount] {
+		for index, frame := range frames[:frameCount] {
+			if index+1 < len(frames) {
+				prefetch.Pages(frames[index+1].Payload)
+			}
 			w.stageBytes(frame.AppendHeader(scratch))
 			w.stageBytes(frame.Payload)
 		}

@@ -75,7 +75,7 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 	for index, part := range parts {
 		// Headers alternate with payloads, which have left the CPU cache.
 		if index+2 < len(parts) {
-			prefetch.Elements(parts[index+2])
+			prefetch.Pages(parts[index+2])
 		}
 		q.appendPart(part)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -90,6 +91,7 @@ func readMessages(reader io.Reader, dispatch func(Kind, []byte)) error {
 			message = reused[:size]
 		} else {
 			message = media.AllocateBytes(size)
+			prefetch.Pages(message)
 		}
 		if _, err := io.ReadFull(reader, message); err != nil {
 			return err
