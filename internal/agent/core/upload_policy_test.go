@@ -33,15 +33,17 @@ func TestHalfFullSpoolIsUploadedAndLosesNothing(t *testing.T) {
 	f := newOnDemandFixture(t)
 	f.config.SpoolLimit, f.payloadSize = 8<<20, 4000
 	f.startIdleRun()
-	var maxBacklog int64
+	const sampleCount = 200
+	var maxBacklog, backlogSum int64
 	hasReported := false
-	for range 200 {
+	for range sampleCount {
 		f.advanceTime(time.Second)
+		backlogSum += f.core.spool.Status().PendingBytes
 		maxBacklog = max(maxBacklog, f.core.spool.Status().PendingBytes)
 		hasReported = hasReported || f.getUpload().Override == wire.OverrideSpoolHalfFull
 	}
 	assert.InDelta(t, 4<<20, maxBacklog, 400_000)
-	assert.Greater(t, f.core.spool.Status().PendingBytes, int64(2<<20), "the rest stays deferred")
+	assert.Greater(t, backlogSum/sampleCount, int64(2<<20), "the deferral resumes after each upload")
 	assert.True(t, hasReported)
 	assert.Zero(t, f.core.spool.Status().LostFrames)
 }

@@ -11,7 +11,7 @@ import (
 // that finds it idle or offline with nothing to send. See journal/idle-cameras.md.
 
 // sweepBatchCount is the number of batches in which sweepCameras visits all cameras.
-const sweepBatchCount = 4
+const sweepBatchCount = 2
 
 // ReviewCameras has the shards read the Demand and the UploadDirective of cameras again, or of all cameras if it is nil.
 func (g *Group) ReviewCameras(cameras []media.CameraID) {
@@ -34,7 +34,10 @@ func (s *Shard) handleReviews(in *input) {
 		s.replicator.SetHasReaders(id, s.config.Demand(id) != 0)
 		if s.wakeAfterTakeover(e); e.camera != nil {
 			e.camera.activate()
-			e.camera.applyPolicy()
+			wasDeferred := e.camera.isDeferred
+			if e.camera.applyPolicy(); wasDeferred && !e.camera.isDeferred {
+				s.inbox.moveDeferred(id, &in.urgent) // The viewer needs them, and the next ack would report them as missing.
+			}
 			e.camera.refreshDirective()
 		}
 	}

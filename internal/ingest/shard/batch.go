@@ -11,7 +11,7 @@ import (
 // A camera gets less than one datagram per poll, so its state has always left the CPU cache. The datagrams of
 // cameras that nobody watches therefore wait, and are handled camera by camera. See journal/data-plane.md.
 const (
-	batchInterval = 16 * PollInterval
+	batchInterval = 32 * PollInterval
 	// batchStepSize datagrams fit the CPU cache with their sessions. The steps of one poll take about a millisecond.
 	batchStepSize     = 64
 	batchStepsPerPoll = 4
@@ -32,11 +32,11 @@ type batch struct {
 // HasBacklog reports whether the last Poll left work for the next.
 func (s *Shard) HasBacklog() bool { return s.batch.isRunning }
 
-// closeBatch starts to handle the deferred datagrams, once per batchInterval.
+// closeBatch starts to handle the deferred datagrams, once per batchInterval, and sooner if their memory is short.
 func (s *Shard) closeBatch() {
 	b := &s.batch
 	toInterval := func(instant media.Instant) time.Duration { return (instant.Sub(0) + b.phase) / batchInterval }
-	if b.isRunning || toInterval(s.now) == toInterval(b.closedAt) {
+	if b.isRunning || toInterval(s.now) == toInterval(b.closedAt) && !s.inbox.isDeferredHalfFull() {
 		return
 	}
 	s.inbox.swapDeferred(&b.datagramList)
@@ -79,6 +79,14 @@ func (b *batch) hasPassed(camera media.CameraID) bool {
 	return b.handledCount == len(b.order) || camera < b.getNextCamera()
 }
 
+// requestBatchAck makes a scheduled ack of a deferred camera due, because the next batch is later than the agent expects it.
+func (c *camera) requestBatchAck() {
+	if c.isDeferred && c.session.receiver.HasScheduledPacket() {
+		c.session.receiver.RequestAck()
+		c.deadline = c.shard.now
+	}
+}
+
 // reviewCameras does the periodic work of the active cameras from firstIndex on that the batch has passed.
 func (s *Shard) reviewCameras(firstIndex int) {
 	for index := firstIndex; index < len(s.activeCameras) && s.batch.hasPassed(s.activeCameras[index].id); {
@@ -86,6 +94,7 @@ func (s *Shard) reviewCameras(firstIndex int) {
 		c.updateConnected()
 		c.applyPolicy()
 		s.replicator.SendExtent(s.now, c.id)
+		c.requestBatchAck()
 		if c.deadline <= s.now {
 			c.runTimers()
 		}

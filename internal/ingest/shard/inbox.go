@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -147,6 +148,24 @@ func (i *inbox) pushDatagram(kind mesh.Kind, d *datagram) bool {
 // swapInput exchanges the waiting input with empty.
 func (i *inbox) swapInput(empty *input) {
 	i.edit(func(next *input) { *next, *empty = *empty, *next })
+}
+
+func (i *inbox) isDeferredHalfFull() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.deferred.countBytes() > i.limitBytes/2
+}
+
+// moveDeferred moves the deferred datagrams of camera to urgent.
+func (i *inbox) moveDeferred(camera media.CameraID, urgent *datagramList) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.deferred.datagrams = slices.DeleteFunc(i.deferred.datagrams, func(d datagram) bool {
+		if d.header.Camera == camera {
+			urgent.appendCopy(d)
+		}
+		return d.header.Camera == camera
+	})
 }
 
 // swapDeferred exchanges the deferred datagrams with empty.

@@ -129,10 +129,6 @@ func (s *session) reportOutcome(event replication.Event) {
 	} else {
 		s.receiver.MarkDropped(s.camera.shard.now, event.Sequences)
 	}
-	// The ack already waits for the end of a batch.
-	if s.camera.isDeferred {
-		s.receiver.RequestAck()
-	}
 }
 
 // sendPackets sends what the receiver has for the agent at now, and returns when to call it again.

@@ -252,3 +252,31 @@ func TestPartitionedNodeSendsAWatchedCameraElsewhere(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, wire.ResetPartitioned, reset.Reason)
 }
+
+func TestJoinDoesNotWaitForTheBatch(t *testing.T) {
+	c := newTestCluster(t)
+	agent := c.connectAgent()
+	agent.streamFor(5 * batchInterval)
+	sequence := agent.sendKeyframe()
+	c.runFor(batchInterval)
+	for c.now.Sub(c.owner.batch.closedAt) > PollInterval {
+		c.runFor(PollInterval)
+	}
+	agent.exchangePackets() // The end of an unwatched frame has waited for the next.
+	c.runFor(4 * PollInterval)
+	require.NotContains(t, c.published, sequence)
+	c.demand = media.DemandWatched
+	c.owner.group.ReviewCameras([]media.CameraID{testCamera})
+	c.runFor(4 * PollInterval)
+	assert.Contains(t, c.published, sequence)
+}
+
+func TestBatchStartsEarlyInsteadOfDroppingDatagrams(t *testing.T) {
+	c := newTestCluster(t)
+	other := datagram{data: make([]byte, 1000), header: wire.Header{Type: wire.TypeReset, Camera: testCamera + 1}, arrivedAt: c.now}
+	c.owner.inbox.limitBytes = 8 * len(other.data)
+	for range batchInterval / PollInterval {
+		require.True(t, c.owner.inbox.pushDatagram(mesh.KindUplink, &other))
+		c.runFor(PollInterval)
+	}
+}

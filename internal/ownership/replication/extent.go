@@ -10,11 +10,13 @@ import (
 )
 
 // An extent is the consecutive frames of one live message. A follower allocates and accepts them together. Frames
-// that nobody watches wait until the first is extentDuration old. Each frame is an entry:
+// that nobody watches wait until they have minExtentBytes, or the first is extentDuration old. Most frames are therefore
+// encrypted while their reassembly has left them in the CPU cache. Each frame is an entry:
 //
 //	| earliest capture (8) | demand (1) | frame | source delay (1) |
 const (
-	extentDuration  = 180 * time.Millisecond
+	extentDuration  = 120 * time.Millisecond
+	minExtentBytes  = 8 << 10
 	maxExtentBytes  = 128 << 10
 	entryHeaderSize = 9
 )
@@ -70,9 +72,9 @@ func (r *Replicator) isExtentDue(now media.Instant, s *stream) bool {
 // extendExtent sets the deadline for the frame that was just added to s.pending. An event may raise an alert, so it does not wait.
 func (s *stream) extendExtent(frame *liveFrame) {
 	if s.isServing && s.countSentPending(s.storingFollower) == len(s.pending)-1 {
-		s.extentDeadline = frame.receivedAt.Add(extentDuration)
+		s.extentDeadline, s.extentBytes = frame.receivedAt.Add(extentDuration), 0
 	}
-	if frame.Sequence.Series() == media.SeriesEvent {
+	if s.extentBytes += len(frame.Payload); s.extentBytes >= minExtentBytes || frame.Sequence.Series() == media.SeriesEvent {
 		s.extentDeadline = min(s.extentDeadline, frame.receivedAt)
 	}
 }

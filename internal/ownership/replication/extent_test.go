@@ -86,3 +86,17 @@ func TestReplicaCountsAWholeExtentWhileItRetainsOneOfItsFrames(t *testing.T) {
 	c.second.RemoveCamera(unwatchedCamera)
 	assert.Zero(t, c.second.Statistics().MemoryBytes)
 }
+
+func TestLargeExtentIsSentAtTheEndOfItsBatch(t *testing.T) {
+	c := newTestCluster(t)
+	c.first.memory.limitBytes = 100 * minExtentBytes
+	large := newDelivery(unwatchedCamera, 0, true)
+	large.Payload = make([]byte, minExtentBytes)
+	require.NoError(t, c.first.Submit(c.now, 1, large))
+	c.submitUnwatched(t, 1, 3)
+	c.first.SendExtent(c.now, unwatchedCamera)
+	c.first.applyEffects()
+	c.deliverMessages()
+	assert.Equal(t, 1, c.extentCount)
+	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+}

@@ -13,8 +13,9 @@ type ownerState struct {
 	firstOwnedEpoch media.Epoch
 	// pending holds the live frames that no follower has accepted, in the order of submission.
 	pending []liveFrame
-	// extentDeadline is when the unsent frames are due if nobody watches.
+	// extentDeadline is when the unsent frames are due if nobody watches, and extentBytes is their size.
 	extentDeadline media.Instant
+	extentBytes    int
 	// lastLive holds the newest live frames that are accepted or pending.
 	lastLive media.SeriesSequences
 	// followers is a slice of followerArray. It starts with the replica.
