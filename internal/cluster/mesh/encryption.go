@@ -10,7 +10,7 @@ import (
 )
 
 // crypto/tls copies each byte twice in each direction. A lane therefore uses TLS only for a
-// Noise_NNpsk0_25519_AESGCM_SHA256 handshake, and then carries its bytes in Noise transport messages, called records here:
+// Noise_NNpsk0_25519_AES128GCM_SHA256 handshake, and then carries its bytes in Noise transport messages, called records here:
 //
 //	0                  2
 //	| size, big-endian | ciphertext | tag |
@@ -25,7 +25,7 @@ const (
 	recordsPerKey = 1 << 20
 )
 
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+var cipherSuite = noise.NewCipherSuite(noise.DH25519, aes128GCM{}, noise.HashSHA256)
 
 // newHandshake takes the pre-shared key from the exporter of conn, which has authenticated both nodes.
 func newHandshake(conn *tls.Conn, isDialer bool) (*noise.HandshakeState, error) {
