@@ -24,7 +24,11 @@ const (
 	maxWelcomePayloadSize = HelloSize - HeaderSize - 32 - tagSize
 )
 
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+var cipherSuite = newCipherSuite(noise.DH25519)
+
+func newCipherSuite(exchange noise.DHFunc) noise.CipherSuite {
+	return noise.NewCipherSuite(exchange, noise.CipherAESGCM, noise.HashSHA256)
+}
 
 // Token proves that a Hello is fresh. The agent copies it from a Reset, or sends zero to get one.
 type Token uint64

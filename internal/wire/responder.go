@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/ecdh"
 	"crypto/hmac"
 	"encoding/binary"
 	"fmt"
@@ -13,13 +14,18 @@ import (
 // Responder is the cluster's side of handshakes. It is safe for concurrent use if its reader is.
 type Responder struct {
 	keyPair noise.DHKey
+	key     *ecdh.PrivateKey
 	random  io.Reader
 }
 
 // NewResponder returns a Responder for the cluster's key. random is crypto/rand.Reader outside
 // simulations.
 func NewResponder(clusterKey PrivateKey, random io.Reader) *Responder {
-	return &Responder{newKeyPair(clusterKey), random}
+	key, err := ecdh.X25519().NewPrivateKey(clusterKey[:])
+	if err != nil {
+		panic(err) // Any 32 bytes are a key.
+	}
+	return &Responder{newKeyPair(clusterKey), key, random}
 }
 
 // Handshake is an authenticated Hello and, after Answer, its Welcome.
@@ -59,7 +65,7 @@ func (r *Responder) ReadHello(datagram []byte) (*Handshake, error) {
 	body := bytes.Clone(datagram[HeaderSize:])
 	token := Token(binary.BigEndian.Uint64(body))
 	state, err := noise.NewHandshakeState(noise.Config{
-		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Random: r.random,
+		CipherSuite: newCipherSuite(&keyExchange{static: r.key}), Pattern: noise.HandshakeIK, Random: r.random,
 		Prologue: buildPrologue(header, token), StaticKeypair: r.keyPair,
 	})
 	if err != nil {
