@@ -17,6 +17,8 @@ const (
 	PhaseShard
 	PhaseViewerTimer
 	PhaseUrgentWrite
+	// PhaseOutsideWrite is for the urgent lanes to other subclusters, most of which would carry one frame in a tick.
+	PhaseOutsideWrite
 	PhaseViewerWrite
 	PhaseBatchWrite
 	PhaseBatchRead
@@ -28,6 +30,8 @@ func (p Phase) Interval() time.Duration {
 	switch p {
 	case PhaseViewerTimer:
 		return 6 * TickInterval
+	case PhaseOutsideWrite:
+		return 4 * TickInterval
 	case PhaseViewerWrite:
 		return 2 * TickInterval
 	default:

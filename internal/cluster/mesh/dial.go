@@ -89,7 +89,7 @@ func (m *Mesh) writeConnection(ctx context.Context, p *peer, l lane) error {
 	if err := socket.Attach(m.config.Loop, eventloop.BufferSize); err != nil {
 		return err
 	}
-	writer = newLaneWriter(m.config.Loop, p.queues[l], socket, func(byteCount int) {
+	writer = newLaneWriter(m.config.Loop, p.queues[l], socket, &p.isOutside, func(byteCount int) {
 		m.metrics.sentBytes[l].Add(float64(byteCount))
 		p.recentSentBytes.Add(int64(byteCount))
 		m.sentBytes.Add(int64(byteCount))

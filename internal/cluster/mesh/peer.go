@@ -34,6 +34,8 @@ type peer struct {
 	report atomic.Pointer[nodeReport]
 	// recentSentBytes counts the bytes written since the last heartbeat tick.
 	recentSentBytes atomic.Int64
+	// isOutside is the opposite of role.isLocal, for readers that take no lock.
+	isOutside atomic.Bool
 	// laneDelay is the latest result of measureLaneDelay.
 	laneDelay atomic.Int64
 
@@ -83,6 +85,7 @@ func (p *peer) setRole(role peerRole) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.role, p.detector.isInOtherDomain = role, role.isInOtherDomain
+	p.isOutside.Store(!role.isLocal)
 }
 
 // setOutbound takes nil when a connection of the lane, or an attempt to make one, has ended.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"example.com/fieldcam/internal/eventloop"
 )
@@ -16,10 +17,12 @@ const (
 // laneWriter moves the messages of a sendQueue to one connection. It never blocks: the messages for a peer that has
 // stopped reading stay in the queue until the failure detector closes the connection.
 type laneWriter struct {
-	queue          *sendQueue
-	socket         *eventloop.Conn
-	task           *eventloop.Task
-	countSentBytes func(int)
+	queue  *sendQueue
+	socket *eventloop.Conn
+	// outsideTask starts the writes of an urgent lane while isOutside is set, and task does all others.
+	task, outsideTask *eventloop.Task
+	isOutside         *atomic.Bool
+	countSentBytes    func(int)
 
 	mutex sync.Mutex // Taken before the queue's.
 	// taken holds the unsent bytes from the last swap with the queue.
@@ -29,16 +32,20 @@ type laneWriter struct {
 	writtenBytes int64
 }
 
-func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, socket *eventloop.Conn, countSentBytes func(int)) *laneWriter {
-	w := &laneWriter{queue: queue, socket: socket, countSentBytes: countSentBytes}
+func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, socket *eventloop.Conn, isOutside *atomic.Bool, countSentBytes func(int)) *laneWriter {
+	w := &laneWriter{queue: queue, socket: socket, isOutside: isOutside, countSentBytes: countSentBytes}
 	w.task = loop.NewTask(lanes[queue.lane].writePhase, w.pollQueue)
+	w.outsideTask = loop.NewTask(eventloop.PhaseOutsideWrite, w.pollQueue)
 	return w
 }
 
 func (w *laneWriter) startWrite() {
-	if w.queue.lane == laneControl {
+	switch {
+	case w.queue.lane == laneControl:
 		w.pollQueue()
-	} else {
+	case w.queue.lane == laneUrgent && w.isOutside.Load():
+		w.outsideTask.Schedule()
+	default:
 		w.task.Schedule()
 	}
 }
