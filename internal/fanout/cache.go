@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // minRateDuration keeps a GOP that has just begun from overstating the rate of its series.
@@ -115,6 +116,11 @@ func (c *cache) reserveCapacity() {
 
 // dropOldest removes the first entry and returns its size.
 func (c *cache) dropOldest() int64 {
+	const prefetchDistance = 4 // A keyframe ends a whole GOP, whose reference counts have left the CPU cache.
+	if len(c.entries) > 2*prefetchDistance {
+		prefetch.Value(c.entries[prefetchDistance].GetBuffer())
+		prefetch.Value(&c.entries[2*prefetchDistance])
+	}
 	size := c.entries[0].size()
 	c.entries[0].ReleasePayload()
 	if c.entries[0] = (entry{}); c.lastKeyframe != 0 {

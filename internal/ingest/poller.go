@@ -66,9 +66,7 @@ func (p *poller) sendDatagram(to *udpsocket.Endpoint, data []byte) {
 func (p *poller) readSocket() (isEmpty bool) {
 	for range maxReadsPerPoll {
 		datagrams := p.socket.Receive()
-		for index := range datagrams {
-			p.shard.ReceiveDatagram(&datagrams[index])
-		}
+		p.shard.ReceiveDatagrams(datagrams)
 		if len(datagrams) < udpsocket.BatchSize {
 			return true
 		}

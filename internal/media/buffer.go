@@ -89,6 +89,9 @@ func (b *Buffer) freeData() {
 // SetBuffer records that buffer holds the payload. It adds no reference.
 func (f *Frame) SetBuffer(buffer *Buffer) { f.buffer = buffer }
 
+// GetBuffer returns the argument of SetBuffer, for a prefetch ahead of ReleasePayload.
+func (f *Frame) GetBuffer() *Buffer { return f.buffer }
+
 // RetainPayload keeps the payload valid until one further call of ReleasePayload, on f or on a copy of it.
 func (f *Frame) RetainPayload() { f.buffer.addReferences(1) }
 

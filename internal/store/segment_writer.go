@@ -43,6 +43,8 @@ type segmentWriter struct {
 	staging   *stagingBuffer
 	size      int64
 	err       error
+	// lastExtentCount predicts the size of the next commit's table.
+	lastExtentCount int
 	// checksum covers the current extent up to checksumEnd in the staging buffer.
 	checksum    uint32
 	checksumEnd int
@@ -63,7 +65,7 @@ func createSegment(directory directory, id segmentID, staging *stagingBuffer) (*
 // writeCommit durably appends frames, which are sorted by camera and sequence and unique. findBounds
 // supplies the bounds of each extent with estimated times.
 func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*extent) media.TimeRange) ([]extent, error) {
-	commit := table{segment: w.id, offset: w.size}
+	commit := table{segment: w.id, offset: w.size, extents: make([]extent, 0, w.lastExtentCount+w.lastExtentCount/8)}
 	for _, frame := range frames {
 		commit.extents = appendToExtents(commit.extents, frame)
 	}
@@ -102,7 +104,7 @@ func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*exte
 		w.eraseCommit(commit)
 		return nil, fmt.Errorf("commit %d bytes to %q: %w", commit.endOffset-commit.offset, w.directory.segmentPath(w.id), err)
 	}
-	w.size = commit.endOffset
+	w.size, w.lastExtentCount = commit.endOffset, len(commit.extents)
 	return commit.extents, nil
 }
 

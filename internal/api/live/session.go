@@ -198,9 +198,13 @@ func (s *session) queueFrames(now media.Instant) {
 				Type: protocol.NoticeSourceDelay, Subscription: item.Subscription, DelayMs: sourceDelay.Milliseconds(),
 			})
 		}
-		if s.access.NewFrameFilter != nil && !s.feeds[item.Subscription].admitFrame(&item.Frame) {
-			item.Frame.ReleasePayload()
-			continue
+		if s.access.NewFrameFilter != nil {
+			filtered := item.Frame // A pointer into item would cost every viewer an allocation for each frame.
+			if !s.feeds[item.Subscription].admitFrame(&filtered) {
+				filtered.ReleasePayload()
+				continue
+			}
+			item.Frame = filtered
 		}
 		s.writer.writeFrame(now, &protocol.Frame{
 			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,

@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/api/live/protocol"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
@@ -64,6 +65,8 @@ type recordWriter struct {
 	window window
 	// parts refers to the unsent bytes, so a viewer that stalls in a large frame holds no copy of it.
 	parts [][]byte
+	// prefixes backs the parts that precede payloads.
+	prefixes []byte
 	// frames holds the references of the frames that were written since the last sendMessages.
 	frames      []media.Frame
 	unsentBytes int
@@ -72,7 +75,10 @@ type recordWriter struct {
 
 // writeFrame takes over a reference to the payload.
 func (w *recordWriter) writeFrame(now media.Instant, frame *protocol.Frame) {
-	w.writeBytes(frame.AppendPrefix(make([]byte, 0, protocol.FramePrefixSize)))
+	prefetch.Pages(frame.Payload)
+	start := len(w.prefixes)
+	w.prefixes = frame.AppendPrefix(w.prefixes)
+	w.writeBytes(w.prefixes[start:])
 	w.writeBytes(frame.Payload)
 	w.frames = append(w.frames, frame.Frame)
 	if w.window.needsAckRequest(now) {
@@ -128,6 +134,9 @@ func (w *recordWriter) sendMessages(now media.Instant) error {
 	// While parts remain, they may refer to any of the payloads, which are then left to the garbage collector.
 	for index := 0; len(w.parts) == 0 && index < len(w.frames); index++ {
 		w.frames[index].ReleasePayload()
+	}
+	if w.prefixes = w.prefixes[:0]; len(w.parts) > 0 {
+		w.prefixes = nil
 	}
 	clear(w.frames)
 	w.frames = w.frames[:0]

@@ -1,4 +1,4 @@
-// Package fifo provides the queue that the packages of the bonded transport share.
+// Package fifo provides the queue that the bonded transport and replication share.
 package fifo
 
 // Queue is a FIFO whose elements stay contiguous, and which reuses its array instead of allocating.

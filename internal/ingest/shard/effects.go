@@ -7,6 +7,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/prefetch"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -83,6 +84,9 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	}
 	for index := range e.replies {
 		outputs.SendDatagram(&e.replies[index].to, e.replies[index].data)
+	}
+	for index := range e.Appends {
+		prefetch.Value(e.Appends[index].Frame.GetBuffer())
 	}
 	// A promoted member's history precedes the route that ends its epoch.
 	for _, p := range e.Publications {

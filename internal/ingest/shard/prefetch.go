@@ -1,9 +1,26 @@
 package shard
 
 import (
+	"encoding/binary"
+
 	"example.com/fieldcam/internal/bond/receiver"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/prefetch"
+	"example.com/fieldcam/internal/wire"
 )
+
+// ReceiveDatagrams is ReceiveDatagram for each of received.
+func (s *Shard) ReceiveDatagrams(received []udpsocket.Datagram) {
+	for index := range received {
+		if data := received[index].Data; len(data) >= wire.HeaderSize {
+			prefetch.Value(s.entries.Get(media.CameraID(binary.BigEndian.Uint32(data[wire.CameraOffset:]))))
+		}
+	}
+	for index := range received {
+		s.ReceiveDatagram(&received[index])
+	}
+}
 
 // handleDatagrams handles s.dueDatagrams in order, and empties it. wasDeferred says that they waited for a batch.
 func (s *Shard) handleDatagrams(wasDeferred bool) {

@@ -3,6 +3,7 @@ package replication
 import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // Effects lists what a Replicator's caller must do, each list in order.
@@ -25,6 +26,9 @@ type Effects struct {
 
 // Reset empties e and keeps its capacity. The payloads in e are valid until then.
 func (e *Effects) Reset() {
+	for index := range e.expired {
+		prefetch.Value(e.expired[index].GetBuffer())
+	}
 	for index := range e.expired {
 		e.expired[index].ReleasePayload()
 	}

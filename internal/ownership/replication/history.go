@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/fifo"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
@@ -40,7 +42,7 @@ type retainedFrame struct {
 // history holds the consecutive accepted live frames of one series that a promoted follower publishes:
 // the current GOP, and earlier frames for tailDuration.
 type history struct {
-	frames []retainedFrame
+	frames fifo.Queue[retainedFrame]
 	// gopLength counts the frames from the last keyframe on. It is zero if no GOP is kept.
 	gopLength int
 	bytes     int64
@@ -52,7 +54,7 @@ func (h *history) pushFrame(frame retainedFrame, keepsGOP, isWatched bool) (isTr
 		*h = history{}
 	}
 	frame.RetainPayload()
-	h.frames = append(h.frames, frame)
+	h.frames.Push(frame)
 	h.bytes += frame.bytes
 	switch {
 	case !keepsGOP || h.bytes > maxHistoryBytes:
@@ -63,24 +65,26 @@ func (h *history) pushFrame(frame retainedFrame, keepsGOP, isWatched bool) (isTr
 	case h.gopLength > 0:
 		h.gopLength++
 	}
-	expiredCount, retention := 0, tailDuration
+	frames, expiredCount, retention := h.frames.Items(), 0, tailDuration
 	if isWatched && keepsGOP && h.bytes <= maxHistoryBytes {
 		retention = watchedTailDuration
 	}
-	for expiredCount < len(h.frames)-h.gopLength && frame.receivedAt.Sub(h.frames[expiredCount].receivedAt) > retention {
-		h.bytes -= h.frames[expiredCount].bytes
-		h.frames[expiredCount].ReleasePayload()
-		expiredCount++
+	for ; expiredCount < len(frames)-h.gopLength && frame.receivedAt.Sub(frames[expiredCount].receivedAt) > retention; expiredCount++ {
+		prefetch.Value(frames[expiredCount].GetBuffer())
 	}
-	h.frames = slices.Delete(h.frames, 0, expiredCount)
+	for index := range frames[:expiredCount] {
+		h.bytes -= frames[index].bytes
+		frames[index].ReleasePayload()
+	}
+	h.frames.DropFirst(expiredCount)
 	return isTruncated
 }
 
 func (h *history) getLastSequence() media.Sequence {
-	if len(h.frames) == 0 {
+	if h.frames.Len() == 0 {
 		return 0
 	}
-	return h.frames[len(h.frames)-1].Sequence
+	return h.frames.Items()[h.frames.Len()-1].Sequence
 }
 
 // retainExtent retains the accepted frames of a message of messageBytes, which stays allocated while any payload
@@ -125,7 +129,7 @@ func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
 func (r *Replicator) publishHistory(s *stream, epoch media.Epoch) {
 	for _, series := range media.SeriesByPriority {
 		s.lastPublished[series] = s.histories[series].getLastSequence()
-		for _, frame := range s.histories[series].frames {
+		for _, frame := range s.histories[series].frames.Items() {
 			frame.RetainedBytes = uint32(frame.bytes)
 			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, epoch, frame.Delivery})
 		}

@@ -17,8 +17,12 @@ func (r *Replicator) PrefetchStreams(cameras []media.CameraID) {
 	for _, s := range streams {
 		prefetch.Value(s.record)
 		prefetch.Last(s.pending)
-		prefetch.Last(s.unsynced)
+		prefetch.SpareCapacity(s.unsynced, 1)
 		prefetch.Last(s.ledger.unacknowledged)
-		prefetch.Last(s.histories[media.SeriesMain].frames)
+		if frames := s.histories[media.SeriesMain].frames.Items(); len(frames) > 0 {
+			prefetch.Value(&frames[0])
+			prefetch.Last(frames)
+			prefetch.SpareCapacity(frames, 1)
+		}
 	}
 }

@@ -143,7 +143,7 @@ func (r *Replicator) fetchHistory(now media.Instant, s *stream) {
 func (r *Replicator) answerFetch(s *stream, lastPublished *media.SeriesSequences) {
 	var missing []liveFrame
 	for _, series := range media.SeriesByPriority {
-		for _, frame := range s.histories[series].frames {
+		for _, frame := range s.histories[series].frames.Items() {
 			if frame.Sequence > lastPublished[series] {
 				// A later message of this poll may trim the history.
 				frame.RetainPayload()

@@ -135,7 +135,7 @@ func TestHistoryOfAnUnwatchedCameraKeepsAShorterTail(t *testing.T) {
 		h.pushFrame(retainedFrame{liveFrame: frame}, true, false)
 	}
 	var counters []uint32
-	for _, frame := range h.frames {
+	for _, frame := range h.frames.Items() {
 		counters = append(counters, frame.Sequence.Counter())
 	}
 	assert.Equal(t, []uint32{8, 9, 10, 11}, counters)
