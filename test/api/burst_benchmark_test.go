@@ -22,10 +22,13 @@ func BenchmarkBurst(b *testing.B) {
 	period := client.NewTimeRange(time.Now().Add(-time.Hour), time.Now())
 	burstClient := f.newClient(b, 0, f.addUser(b, "burst", client.RoleSupervisor, "patrol"))
 	otherClient := f.newClient(b, 0, f.addUser(b, "other", client.RoleSupervisor, "patrol"))
-	readReplay := func(apiClient *client.Client) (err error) {
-		for _, err = range apiClient.Replay(b.Context(), camera.ID, period) {
+	readReplay := func(apiClient *client.Client) error {
+		for _, err := range apiClient.Replay(b.Context(), camera.ID, period) {
+			if err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	}
 	readExport := func(apiClient *client.Client) error {
 		download, err := apiClient.Export(b.Context(), client.ExportRequest{Cameras: []client.CameraID{camera.ID}, Period: period})
