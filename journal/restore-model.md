@@ -27,3 +27,67 @@ addresses, and then merged mutable rows in three variants. [restore.md](restore.
 | If another writer put a cluster in quarantine, a clone could stop the real cluster's recording. | It only pauses deletion. |
 | A deleted camera may have footage on the disk that returns. | Cameras are a plain union. The revocation of its key is merged, and its deletion is not. |
 | A backup with a share link that was revoked later brings it back if no disk survives. | A restore ends all share links. |
+
+## Flaws that showed while building
+
+| flaw | how it showed | correction |
+| --- | --- | --- |
+| A record kept only the first and last time of a repeated revocation. A rotation between them lost the middle one. | `TestRandomMergesKeepTheLatestKeyAndEveryRevocation`, seed 8 | It keeps them all. |
+| A merge recorded that it had seen a user whom it did not add. A later restore of a newer backup took that marker, without a row, for a deletion. | Reading | No marker is written for a row that is not added. |
+| The daily comparison inherited every generation. Two promoted clusters then stopped uploading what the other had, and evicted nothing. | Three seeds of `TestRandomHistoriesOfTwoClustersLoseNothing` | It inherits only older ones, as before. A promotion, a new generation and a take-over inherit all. |
+| A clone is not quarantined, so its policy in the bucket could release real holds. | Reading | A policy carries no markers and releases nothing. Only a disk of an earlier, promoted lineage does. |
+| A drill's single sign-on checks would use the real cluster's refresh tokens again, for which providers revoke them. | Reading | A quarantined cluster makes none. |
+
+## Options for knowing what a copy has changed
+
+| option | outcome |
+| --- | --- |
+| Revisions, with a version vector | The earlier design. A rollback issues them again, which needed aliases, and a clock to tell a drill from a restore. |
+| A log of changes, each with its old and new value | Not built: exact, but it keeps every old password hash and grows by about 600 bytes for each edit. |
+| A time for each field | Used for passwords and keys, where the latest must win. For rights it fails: a later removal of one group hides an earlier removal of another. |
+| A random marker for each write, and the intersection of both rows | Chosen. A marker takes about 60 bytes. Only administrators' edits write one, never a takeover. They are not compacted, because a disk may return at any time: 100,000 edits would add 6 MB. |
+
+A merge records a digest of the other row's markers, and not the markers themselves. Otherwise the result would depend on whether a disk with a
+temporary restriction returns before or after the disk that has lifted it. The cost is that such a restriction applies, and its lifting is listed.
+The intersection can also remove a right that was given after the restore, if a late disk has any edit of that user.
+
+## Options for the delay before a deletion
+
+| option | outcome |
+| --- | --- |
+| Subtract a day from the cutoff | Not enough: a clone that shortens a period or releases a hold deletes at once. |
+| Mark each object in a manifest | Not built: it doubles the manifests, and each pass scans a day of marked objects, 1.15 million at 4,000 cameras. |
+| The announced policy in the control state | Not built: megabytes with many holds, in every node's mirror. |
+| The announced policy in memory | Not built: a nightly reboot would prevent every deletion. |
+| The announced policy in the deleting node's index | Chosen. Its loss only delays a deletion. Eight notices a day make the delay 24 to 27 hours. |
+
+## Why identities can still repeat
+
+Step 4 is not built. A sequence has 22 bits of epoch and 8 of index. It must rise, and agents of the last release compute it. A state that was
+rolled back with its memory is identical to its original, so only a clock, an outside witness or randomness can make it issue something else.
+Thirty ordered bits leave no room for randomness, and the bucket is optional. Random camera IDs would fit in 32 bits, but 20,000 of them collide
+with another 20,000 in 9% of cases, and operators type them. A wider identity needs a new wire protocol and a new store format. So counters still skip by elapsed time,
+and three known issues remain. A promotion does not skip again: the margins cover an old cluster that runs on for about a day of the quarantine, and its disks and agents raise the epochs too.
+
+## Results
+
+Of the 17 known issues, 12 are gone. Eleven have ordinary tests, and the stale fingerprint can no longer arise. The test of a drill's disk that joins first
+used a revoked token for any change. A revocation in quarantine must count, so the test now uses an added one. Five remain: the three above, the
+image of the only voter, and the mark of a key that awaits its device.
+
+A merge takes 4 ms for 100 cameras, and 1 s for 20,000 on a loaded machine (`BenchmarkMergeState`). A node merges equal copies on its disks once.
+
+### Size
+
+The goal was under half, and it is missed. `wc -l` of the files that exist only for restores, without tests:
+
+| part | before | after |
+| --- | --- | --- |
+| Deciding which history counts, and merging | 1,842 | 1,045 |
+| The command, lineages, forks, the copies on disks and in the bucket, placeholders, skipping counters | 1,085 | 1,020 |
+| New: quarantine and promotion, the list of changes with its API, the delay of deletions | | 290 |
+| Total | 2,927 | 2,355 |
+
+The first row was `cluster/{history,history_aliases,merge,merge_plan,merge_nodes,origins,drill,tombstones}.go`, `bootstrap/{rules,footage_rules}.go`, `fleet/{restore,drill}.go`,
+`auth/merge.go`, `record/merge.go`, `recording/{restore_rules,archive_policy}.go`, `archive/sole_writer.go` and `node/installation*.go`. It is now `restore/{merge,nodes,state}.go`, each
+package's `merge.go`, `bootstrap/rules.go`, `fleet/restore.go`, `archive/sole_writer.go` and `archive/driver/policy.go`. The second row guesses nothing, and each of its files keeps a guarantee.

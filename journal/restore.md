@@ -1,5 +1,7 @@
 # Changes after the backup
 
+This design was replaced by [one model for restores](restore-model.md). The copies in the data directories, and when a change is confirmed, still apply.
+
 ## Problem
 
 A restore undid every later change: held footage was deleted within 26 s, and a revoked key worked again.

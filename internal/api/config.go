@@ -61,7 +61,7 @@ type Config struct {
 	// DescribeRecovery returns the sentences that tell an operator how to regain the quorum.
 	DescribeRecovery func() string
 	Quarantine       Quarantine
-	UnappliedChanges restore.UnappliedChanges
+	UnappliedChanges *restore.UnappliedChanges
 	// WaitUntilCopied waits until the earlier commits would survive a restore.
 	WaitUntilCopied func(context.Context) error
 	// Health returns what this node reports in its heartbeats.

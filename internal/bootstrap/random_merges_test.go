@@ -30,7 +30,7 @@ var (
 // history is a control state whose revisions are in one lineage.
 type history struct {
 	*controltest.Store
-	t       *testing.T
+	t       testing.TB
 	lineage control.Revision
 }
 
@@ -60,11 +60,14 @@ func forkHistory(t *testing.T, snapshot control.Update) history {
 	return h
 }
 
-func restoreHistory(t *testing.T, backup control.Update, lineage control.Revision, isPromoted bool) history {
+func restoreHistory(t testing.TB, backup control.Update, lineage control.Revision, isPromoted bool) history {
 	h := history{controltest.NewStore(), t, lineage}
 	ops, err := RestoreRules.BuildSeed(backup, time.Now(), lineage<<control.LineageShift)
 	require.NoError(t, err)
-	if h.commitOps(ops...); isPromoted {
+	for batch := range slices.Chunk(ops, control.MaxCommitOps/4) {
+		h.commitOps(batch...)
+	}
+	if isPromoted {
 		h.commitOps(control.SeedSchema.PutOp(control.FindSeed(h.takeSnapshot().Entries).Name, control.Seed{IsSeed: true}))
 	}
 	return h

@@ -15,8 +15,8 @@ func (m *Monitor) isQuarantined() bool {
 func (m *Monitor) addRestoreSteps(alarms *alarmList, role auth.Role) {
 	alarms.add(m.isQuarantined(), client.AlarmQuarantine, "This restored cluster is in quarantine: no video is saved, and cameras keep "+
 		`their footage until their spools are full. Unless it is a drill, an administrator must run "fieldcam cluster promote".`)
-	if role == auth.RoleAdministrator && m.config.ListUnappliedChanges != nil {
-		count := len(m.config.ListUnappliedChanges())
+	if role == auth.RoleAdministrator && m.config.CountUnappliedChanges != nil {
+		count := m.config.CountUnappliedChanges()
 		alarms.add(count > 0, client.AlarmUnappliedChanges, `The restore has not applied %s made after the backup. Run "fieldcam cluster changes".`,
 			english.Plural(count, "change", ""))
 	}

@@ -37,7 +37,7 @@ func (n *node) buildAPI() error {
 	n.health = health.New(health.Config{
 		Mesh: n.mesh, Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum, DescribeRecovery: n.cluster.DescribeRecovery, Health: n.getHealth,
 		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
-		IsQuarantined: n.cluster.IsQuarantined, ListUnappliedChanges: unappliedChanges.ListDescriptions,
+		IsQuarantined: n.cluster.IsQuarantined, CountUnappliedChanges: unappliedChanges.Count,
 		Logger: n.logger, Registerer: n.registry,
 	})
 	whepServer, err := n.buildWHEP()
@@ -99,7 +99,8 @@ func (n *node) buildAPI() error {
 	n.addComponent("webhooks", n.webhooks.Run)
 	n.addComponent("API", n.api.Run)
 	n.addComponent("single sign-on checks", func(ctx context.Context) error {
-		n.api.CheckSingleSignOn(ctx, n.cluster.IsLeader)
+		// A drill would use the real cluster's refresh tokens a second time, for which a provider revokes them.
+		n.api.CheckSingleSignOn(ctx, func() bool { return n.cluster.IsLeader() && !n.cluster.IsQuarantined() })
 		return nil
 	})
 	return nil

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -55,6 +56,8 @@ type Copies struct {
 	config      CopiesConfig
 	directories []*copyDirectory
 	mergeMutex  sync.Mutex
+	// mergedDigest is that of the last merged copy and the lineage that received it. A node's disks usually have equal copies.
+	mergedDigest uint64
 }
 
 // copyDirectory has a goroutine of its own, so that a stalled disk delays no other.
@@ -220,9 +223,17 @@ func (c *Copies) mergeIfRestored(ctx context.Context, directory *copyDirectory) 
 		if snapshot.Revision>>control.LineageShift == own.Revision>>control.LineageShift && control.FindSeed(snapshot.Entries).Name == ownSeed.Name {
 			// A node that starts from an old state_directory must not replace a newer copy.
 			directory.savedRevision.Store(max(directory.savedRevision.Load(), int64(snapshot.Revision)))
-		} else if err := c.config.Merge(ctx, snapshot); err != nil {
-			return err
-		} else {
+			continue
+		}
+		digest := xxhash.Sum64String(ownSeed.Name)
+		for _, entry := range snapshot.Entries {
+			digest += xxhash.Sum64String(entry.Key + string(entry.Value))
+		}
+		if digest != c.mergedDigest {
+			if err := c.config.Merge(ctx, snapshot); err != nil {
+				return err
+			}
+			c.mergedDigest = digest
 			c.config.Logger.Info("merged a copy of the control state from another restore", "data_directory", directory.path)
 		}
 	}

@@ -3,6 +3,7 @@ package restore
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
@@ -21,19 +22,32 @@ func newUnappliedOp(description string) control.Op {
 
 // UnappliedChanges caches the changes that merges have listed.
 type UnappliedChanges struct {
-	*control.Table[unappliedChange]
+	table *control.Table[unappliedChange]
 	store control.Store
+	count atomic.Int64
 }
 
 // NewUnappliedChanges follows store until Close.
-func NewUnappliedChanges(store control.Store) UnappliedChanges {
-	return UnappliedChanges{control.NewTable(control.TableConfig[unappliedChange]{Store: store, Schema: unappliedSchema}), store}
+func NewUnappliedChanges(store control.Store) *UnappliedChanges {
+	u := &UnappliedChanges{store: store}
+	u.table = control.NewTable(control.TableConfig[unappliedChange]{Store: store, Schema: unappliedSchema, OnChange: func(changes []control.Change[unappliedChange]) {
+		for _, change := range changes {
+			u.count.Add(int64(min(len(change.New.Value.Description), 1) - min(len(change.Old.Value.Description), 1)))
+		}
+	}})
+	return u
 }
 
+// Close stops the updates.
+func (u *UnappliedChanges) Close() { u.table.Close() }
+
+// Count returns the number of changes that are not dismissed. It takes no lock.
+func (u *UnappliedChanges) Count() int { return int(u.count.Load()) }
+
 // ListDescriptions returns the changes that are not dismissed, sorted.
-func (u UnappliedChanges) ListDescriptions() []string {
+func (u *UnappliedChanges) ListDescriptions() []string {
 	descriptions := []string{}
-	for _, row := range u.Rows() {
+	for _, row := range u.table.Rows() {
 		if row.Value.Description != "" {
 			descriptions = append(descriptions, row.Value.Description)
 		}
@@ -43,11 +57,13 @@ func (u UnappliedChanges) ListDescriptions() []string {
 }
 
 // Dismiss removes all changes from the list, and returns their number.
-func (u UnappliedChanges) Dismiss(ctx context.Context) (int, error) {
+func (u *UnappliedChanges) Dismiss(ctx context.Context) (int, error) {
 	var ops []control.Op
 	for _, description := range u.ListDescriptions() {
 		ops = append(ops, unappliedSchema.PutOp(hashText(description), unappliedChange{}))
 	}
-	_, err := u.store.CommitEach(ctx, ops)
-	return len(ops), err
+	if _, err := u.store.CommitEach(ctx, ops); err != nil {
+		return 0, err
+	}
+	return len(ops), u.store.Sync(ctx)
 }

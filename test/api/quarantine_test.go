@@ -84,6 +84,10 @@ func TestFootageOfAQuarantineIsSavedByWhicheverClusterBecomesTheRealOne(t *testi
 func TestRestoreTokenAdministersAClusterWhoseAdministratorWasReplacedAfterTheBackup(t *testing.T) {
 	t.Parallel()
 	f := &archiveFixture{fixture: newFixture(t, localcluster.Options{NodeCount: 2})}
+	_, err := f.admin.CreateShareLink(t.Context(), client.NewShareLink{ShareTerms: client.ShareTerms{
+		Cameras: []client.CameraID{f.addPatrolCamera(t, "214").ID}, ExpiresAt: client.NewTimestamp(time.Now().Add(time.Hour)),
+	}})
+	require.NoError(t, err)
 	backupPath, err := f.WriteBackup(t.Context())
 	require.NoError(t, err)
 	successor := f.newClient(t, 0, f.addUser(t, "successor", administrator, "*"))
@@ -102,6 +106,9 @@ func TestRestoreTokenAdministersAClusterWhoseAdministratorWasReplacedAfterTheBac
 	require.Equal(t, client.RestoreStatus{Quarantined: true, UnappliedChanges: []string{`User "successor" was added, as administrator of the groups ["*"].`}}, status)
 	_, err = f.newClient(t, 0, f.Administrator.APIToken).GetSession(t.Context())
 	requireCode(t, apierror.Unauthenticated, err)
+	links, err := restorer.ListShareLinks(t.Context(), 0)
+	require.NoError(t, err)
+	assert.Empty(t, links, "a restore ends all share links")
 
 	require.NoError(t, errors.Join(restorer.DismissUnappliedChanges(t.Context()), restorer.Promote(t.Context()), f.Restart(1, localcluster.DiskKeep)))
 	follower := f.newClient(t, 1, regexp.MustCompile(`fct1\.\S+`).FindString(output))
