@@ -169,17 +169,7 @@ func TestRandomHistoriesMergeInAnyOrderAndGiveNoAccess(t *testing.T) {
 				isNew := func(key string) bool { return changes[disk][key] != 0 && !ancestors[backup][changes[disk][key]] }
 				requireNoMoreAccess(t, results[0], states[disk], isNew, control.FindSeed(states[disk].Entries).Value.Restore.IsQuarantined)
 			}
-			for _, source := range append(disks, backup) {
-				for id := range decodeRows(retention.HoldSchema, states[source]) {
-					isReleased := slices.ContainsFunc(append(disks, backup), func(other int) bool {
-						_, isHeld := decodeRows(retention.HoldSchema, states[other])[id]
-						return !isHeld && changes[other][retention.HoldSchema.Key(id)] != 0 &&
-							(other == backup || !control.FindSeed(states[other].Entries).Value.Restore.IsQuarantined)
-					})
-					_, isHeld := decodeRows(retention.HoldSchema, results[0])[id]
-					require.Equal(t, !isReleased, isHeld, "hold %s", id)
-				}
-			}
+			requireUnreleasedHolds(t, results[0], states, changes, backup, disks)
 		})
 	}
 }
@@ -202,6 +192,20 @@ func requireNoMoreAccess(t *testing.T, merged, source control.Update, applies fu
 	for name, rule := range decodeRows(retention.RuleSchema, merged) {
 		if other, exists := decodeRows(retention.RuleSchema, source)[name]; applies(retention.RuleSchema.Key(name)) && !isQuarantined {
 			require.True(t, exists && rule.Period >= other.Period, "rule %s", name)
+		}
+	}
+}
+
+func requireUnreleasedHolds(t *testing.T, merged control.Update, states []control.Update, changes []map[string]int64, backup int, disks []int) {
+	for _, source := range append(disks, backup) {
+		for id := range decodeRows(retention.HoldSchema, states[source]) {
+			isReleased := slices.ContainsFunc(append(disks, backup), func(other int) bool {
+				_, isHeld := decodeRows(retention.HoldSchema, states[other])[id]
+				return !isHeld && changes[other][retention.HoldSchema.Key(id)] != 0 &&
+					(other == backup || !control.FindSeed(states[other].Entries).Value.Restore.IsQuarantined)
+			})
+			_, isHeld := decodeRows(retention.HoldSchema, merged)[id]
+			require.Equal(t, !isReleased, isHeld, "hold %s", id)
 		}
 	}
 }

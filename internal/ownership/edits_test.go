@@ -66,6 +66,8 @@ func TestRepeatedRevocationWritesOnceAfterAResume(t *testing.T) {
 	require.NoError(t, c.control.Sync(t.Context()))
 	renewed, expected := revokeCamera(), first.Clone()
 	expected.Revision, expected.KeyRevision = renewed.Revision, resumeRevision
+	expected.RevokedAgainAt = renewed.RevokedAgainAt
+	assert.Len(t, renewed.RevokedAgainAt, 1)
 	assert.Equal(t, expected, renewed)
 	assert.Equal(t, renewed, revokeCamera())
 }

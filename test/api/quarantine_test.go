@@ -24,7 +24,7 @@ func (f fixture) getVideoState(t *testing.T, camera client.CameraID, at time.Tim
 	if err != nil || len(timeline.Ranges) == 0 {
 		return ""
 	}
-	return string(timeline.Ranges[0].State)
+	return timeline.Ranges[0].State
 }
 
 // The restore replaces the state of both real nodes, so the camera and its viewer reach it.
