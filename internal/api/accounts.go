@@ -68,7 +68,7 @@ func formatUserUpdate(previous, user auth.User, hasNewPassword bool) string {
 
 func (s *Server) deleteUser(c *call) (noContent, error) {
 	name := c.request.PathValue("account")
-	return c.auditSuccess(s.auth.DeleteUser(c.ctx, c.principal, name), "user.delete", nil, name)
+	return c.auditSuccess(c.deleteLayoutsAfter(s.auth.DeleteUser(c.ctx, c.principal, name), name), "user.delete", nil, name)
 }
 
 func (s *Server) listTokens(c *call) (client.TokenList, error) {
@@ -96,7 +96,7 @@ func (s *Server) createToken(c *call, request client.NewToken) (client.Token, er
 
 func (s *Server) revokeToken(c *call) (noContent, error) {
 	name := c.request.PathValue("account")
-	return c.auditSuccess(s.auth.RevokeToken(c.ctx, c.principal, name), "token.revoke", nil, name)
+	return c.auditSuccess(c.deleteLayoutsAfter(s.auth.RevokeToken(c.ctx, c.principal, name), auth.TokenNamePrefix+name), "token.revoke", nil, name)
 }
 
 // parseGrant replaces each of groups by its canonical form. Nil groups stay nil.

@@ -20,8 +20,20 @@ const (
 // errLinkUnconfirmed makes a link fail closed: the other nodes may have revoked it without this one.
 var errLinkUnconfirmed = apierror.Errorf(apierror.Unavailable, "this server cannot confirm at the moment that the link is still valid")
 
-func (s *Server) openShareLink(c *call, request client.GuestSignIn) (client.GuestSession, error) {
+// checkLinkConfirmation runs every accessCheckInterval.
+func (s *Server) checkLinkConfirmation() {
 	if s.lacksQuorum() {
+		s.checksWithoutQuorum.Add(1)
+	} else {
+		s.checksWithoutQuorum.Store(0)
+	}
+}
+
+// canConfirmLinks passes over a single check without a quorum, which a stall of this node causes.
+func (s *Server) canConfirmLinks() bool { return s.checksWithoutQuorum.Load() < 2 }
+
+func (s *Server) openShareLink(c *call, request client.GuestSignIn) (client.GuestSession, error) {
+	if !s.canConfirmLinks() {
 		return client.GuestSession{}, errLinkUnconfirmed
 	}
 	session, err := s.auth.OpenShareLink(c.ctx, request.Secret, request.Passcode, c.source)

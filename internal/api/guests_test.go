@@ -47,6 +47,27 @@ func TestGuestGetsOnlyDecodablePicturesThatAreShownWithinThePeriod(t *testing.T)
 	}
 }
 
+func TestNodeLimitsTheStreamsOfEachLink(t *testing.T) {
+	var streams streamSet
+	addStream := func(linkID string) (release func(), err error) {
+		_, release, err = streams.addStream(&call{ctx: t.Context(), principal: auth.Principal{Link: &auth.ShareLink{ID: linkID}}})
+		return release, err
+	}
+	var release func()
+	for range maxStreamsPerLink {
+		var err error
+		release, err = addStream("busy")
+		require.NoError(t, err)
+	}
+	_, err := addStream("busy")
+	require.ErrorContains(t, err, "limit of 64 connections")
+	_, err = addStream("other")
+	require.NoError(t, err)
+	release()
+	_, err = addStream("busy")
+	require.NoError(t, err)
+}
+
 func FuzzParsedOriginIsOneSourceOfAPolicy(f *testing.F) {
 	f.Add("HTTPS://cad.example:443/")
 	f.Fuzz(func(t *testing.T, text string) {

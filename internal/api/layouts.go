@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 )
@@ -78,6 +79,16 @@ func (s *Server) deleteLayout(c *call) (noContent, error) {
 		return nil
 	})
 	return c.auditSuccess(err, deleteLayoutAction, nil, name)
+}
+
+// deleteLayoutsAfter deletes the layouts of an account if deletionErr, which it returns, says that the account was deleted.
+func (c *call) deleteLayoutsAfter(deletionErr error, account string) error {
+	if row, exists := c.server.layouts.Get(auth.NormalizeName(account)); exists && deletionErr == nil {
+		if _, err := c.server.Store.Commit(c.ctx, layoutSchema.DeleteOp(row.Name)); err != nil {
+			c.server.Logger.Warn("cannot delete the layouts of a deleted account", "account", row.Name, "error", err)
+		}
+	}
+	return deletionErr
 }
 
 func removeLayout(layouts []savedLayout, name string) []savedLayout {

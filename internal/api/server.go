@@ -49,19 +49,21 @@ type Server struct {
 	auth           *auth.Service
 	trustedProxies []netip.Prefix
 	// oidc is nil unless single sign-on is configured.
-	oidc           *auth.OIDC
-	origins        *control.Table[listedOrigin]
-	layouts        *control.Table[[]savedLayout]
-	httpServer     *http.Server
-	streams        streamSet
-	searchSeries   positionaudit.SeriesSet
-	viewCount      atomic.Int64
-	metrics        requestMetrics
-	largeBodySlots *semaphore.Weighted
-	basemap        *basemap.Service
-	revisions      revisionHistory
-	fetches        *upload.FetchQueue
-	outbox         *outbox.Outbox
+	oidc         *auth.OIDC
+	origins      *control.Table[listedOrigin]
+	layouts      *control.Table[[]savedLayout]
+	httpServer   *http.Server
+	streams      streamSet
+	searchSeries positionaudit.SeriesSet
+	// checksWithoutQuorum counts the latest consecutive ones of checkLinkConfirmation.
+	checksWithoutQuorum atomic.Int64
+	viewCount           atomic.Int64
+	metrics             requestMetrics
+	largeBodySlots      *semaphore.Weighted
+	basemap             *basemap.Service
+	revisions           revisionHistory
+	fetches             *upload.FetchQueue
+	outbox              *outbox.Outbox
 }
 
 // New returns a Server. Connections wait in the listener's queue until Run.

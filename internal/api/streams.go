@@ -113,7 +113,7 @@ func (s *Server) refreshPrincipal(principal auth.Principal) (auth.Principal, err
 	if err == nil && !current.Includes(principal.Grant) {
 		err = apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", current.Name)
 	}
-	if err == nil && current.Link != nil && s.lacksQuorum() {
+	if err == nil && current.Link != nil && !s.canConfirmLinks() {
 		err = errLinkUnconfirmed
 	}
 	return current, err

@@ -25,6 +25,7 @@ func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) 
 // superviseViewings applies changes of access and of cameras' groups to the open viewings, until ctx ends.
 func (s *Server) superviseViewings(ctx context.Context) {
 	for wait.Sleep(ctx, accessCheckInterval) == nil {
+		s.checkLinkConfirmation()
 		s.Audit.EndForbiddenReplays()
 		s.Audit.RenewMovedViewings(func(id media.CameraID) (name, group string) {
 			if camera := s.Fleet.GetCamera(id); camera != nil {

@@ -54,7 +54,7 @@ func (l *failureLimiter) findBuckets(username string, source netip.Addr) failure
 func (b failureBuckets) checkLimits() error {
 	for _, bucket := range b {
 		if tokens := bucket.Tokens(); tokens < 1 {
-			return apierror.Errorf(apierror.RateLimited, "too many failed sign-ins; try again in %d s",
+			return apierror.Errorf(apierror.RateLimited, "too many failed attempts; try again in %d s",
 				int((1-tokens)/float64(bucket.Limit()))+1)
 		}
 	}

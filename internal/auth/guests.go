@@ -32,13 +32,13 @@ const (
 )
 
 var (
-	// ErrPasscodeRequired and ErrWrongPasscode are the refusals of a link that is otherwise valid.
+	// ErrPasscodeRequired is the refusal of a link that is otherwise valid.
 	ErrPasscodeRequired = apierror.Errorf(apierror.Forbidden, "this link needs its passcode")
-	ErrWrongPasscode    = apierror.Errorf(apierror.Forbidden, "the passcode is wrong")
 
-	errUnknownLink = apierror.Errorf(apierror.Unauthenticated, "this link is not valid")
-	errExpiredLink = apierror.Errorf(apierror.Unauthenticated, "this link has expired")
-	errEndedLink   = apierror.Errorf(apierror.Unauthenticated, "this link has been ended")
+	errWrongPasscode = apierror.Errorf(apierror.Forbidden, "the passcode is wrong")
+	errUnknownLink   = apierror.Errorf(apierror.Unauthenticated, "this link is not valid")
+	errExpiredLink   = apierror.Errorf(apierror.Unauthenticated, "this link has expired")
+	errEndedLink     = apierror.Errorf(apierror.Unauthenticated, "this link has been ended")
 )
 
 // parseShareSecret returns a credential that resolves only if secret is that of a link.
@@ -91,13 +91,19 @@ func (s *Service) resolveGuest(subject credential) (Principal, error) {
 }
 
 // OpenShareLink starts the session of a guest, which ends with the link. source is the client's address, for rate limiting.
-// After a refusal the result is as that of resolveGuest.
+// After a refusal that should be audited, the result has the Name and the Link.
 func (s *Service) OpenShareLink(ctx context.Context, secret, passcode string, source netip.Addr) (Session, error) {
 	subject := parseShareSecret(secret)
 	subject.IsUnlocked = true
 	guest, err := s.resolveLatest(ctx, subject)
 	if err == nil && guest.Link.Passcode != nil {
 		err = s.checkPasscode(ctx, guest, strings.TrimSpace(passcode), source)
+	} else if err != nil && guest.Link != nil {
+		buckets := s.guestFailures.findBuckets(guest.Name, source)
+		if buckets.checkLimits() != nil {
+			return Session{}, err // Nothing can stop the holder of an ended link, who must not be able to fill the audit log.
+		}
+		buckets.countFailure()
 	}
 	if err != nil {
 		return Session{Principal: Principal{Name: guest.Name, Link: guest.Link}}, err
@@ -112,7 +118,7 @@ func (s *Service) checkPasscode(ctx context.Context, guest Principal, passcode s
 	}
 	isRight, err := s.limitAttempt(ctx, s.guestFailures.findBuckets(guest.Name, source), func() bool { return guest.Link.Passcode.matchesPassword(passcode) })
 	if err == nil && !isRight {
-		return ErrWrongPasscode
+		return errWrongPasscode
 	}
 	return err
 }

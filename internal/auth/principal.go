@@ -15,7 +15,8 @@ const (
 	// AllGroups in Grant.Groups stands for every camera group.
 	AllGroups = "*"
 
-	tokenNamePrefix = "token:"
+	// TokenNamePrefix precedes the name of an API token in Principal.Name.
+	TokenNamePrefix = "token:"
 
 	maxGroupCount = 1000
 	maxNameLength = 254
@@ -70,7 +71,7 @@ func (g Grant) validate() error {
 
 // Principal is an authenticated caller.
 type Principal struct {
-	// Name is the user name, "token:" and the name of an API token, or GuestNamePrefix and the ID of a link.
+	// Name is the user name, TokenNamePrefix and the name of an API token, or GuestNamePrefix and the ID of a link.
 	Name string
 	Grant
 	HasPassword bool

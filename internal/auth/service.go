@@ -161,7 +161,7 @@ func (s *Service) resolveCredential(subject credential) (Principal, error) {
 			expiry := row.Value.ExpiresAt.UTC().Format(time.RFC3339)
 			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "API token %q expired at %s", row.Name, expiry)
 		}
-		return Principal{Name: tokenNamePrefix + row.Name, Grant: row.Value.Grant, credential: subject}, nil
+		return Principal{Name: TokenNamePrefix + row.Name, Grant: row.Value.Grant, credential: subject}, nil
 	}
 	row, exists := s.users.Get(subject.Account)
 	if !exists || row.Value.Disabled || row.Value.Generation != subject.Generation {

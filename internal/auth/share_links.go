@@ -70,7 +70,7 @@ var shareLinkSchema = control.Schema[ShareLink]{Prefix: ShareLinkKeyPrefix, Vers
 // FormatCreator returns the Principal.Name of the link's creator.
 func (l *ShareLink) FormatCreator() string {
 	if l.Creator.IsToken {
-		return tokenNamePrefix + l.Creator.Name
+		return TokenNamePrefix + l.Creator.Name
 	}
 	return l.Creator.Name
 }
