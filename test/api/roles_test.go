@@ -132,6 +132,9 @@ var routeCases = []struct {
 	{"POST /api/v1/gateway/enrolment", ` {"name":"target","secret":"a","credential_digest":"` + strings.Repeat("A", 43) + `="}`, anonymous, 401, 401},
 	{"POST /api/v1/gateway/reports", " {}", anonymous, 401, 401},
 	{"POST /api/v1/gateway/claims", " {}", anonymous, 401, 401},
+	{"GET /api/v1/restore", "", administrator, 200, 403},
+	{"POST /api/v1/restore/promote", "", administrator, 409, 403}, // The cluster is not quarantined.
+	{"DELETE /api/v1/restore/unapplied-changes", "", administrator, 204, 403},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", `?confirm_deletion=true {"retention_s":86400}`, administrator, 204, 404},
 	{"PUT /api/v1/groups/{group}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
