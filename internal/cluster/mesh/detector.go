@@ -75,6 +75,12 @@ func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, 
 	return hasChanged
 }
 
+// EndsSilence reports whether a heartbeat that arrives at now follows a pause of either node. Answer it at once: a node that misses
+// the other waits for a round trip, and the next tick may be a whole interval away.
+func (d *Detector) EndsSilence(now media.Instant) bool {
+	return now.Sub(d.receivedAt) > lateAfterTicks*heartbeatInterval
+}
+
 func (d *Detector) getBaseRoundTrip() time.Duration {
 	return min(d.leastRoundTrip, control.MaxSiteRoundTrip)
 }

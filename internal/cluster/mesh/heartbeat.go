@@ -29,7 +29,7 @@ type Heartbeat struct {
 	UsesLink  bool          `cbor:"-"`
 	PollDelay time.Duration `cbor:"-"`
 	LatePeers []NodeID      `cbor:"11,keyasint,omitempty"`
-	// StallTime is the sender's stallMeter.recent. It, Load, SlowPeers and LatePeers are zero outside the sender's subcluster.
+	// StallTime is the sender's StallMeter.recent. It, Load, SlowPeers and LatePeers are zero outside the sender's subcluster.
 	StallTime time.Duration `cbor:"12,keyasint,omitempty"`
 	Load      Load          `cbor:"13,keyasint,omitzero"`
 }
@@ -148,7 +148,8 @@ func (m *Mesh) sendHeartbeat(p *peer) {
 
 func (m *Mesh) setHeartbeat(next Heartbeat) {
 	m.heartbeat, m.outsideHeartbeatBody = next, encodeHeartbeatBody(&Heartbeat{Health: next.Health, Reaches: next.Reaches})
-	next.StallTime, next.Load = m.stalls.recent.Truncate(time.Millisecond), m.getLoad()
+	next.Load = m.getLoad()
+	m.stalls.FillHeartbeat(&next)
 	m.localHeartbeatBody = encodeHeartbeatBody(&next)
 }
 

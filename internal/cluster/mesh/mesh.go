@@ -75,7 +75,7 @@ type Mesh struct {
 	localHeartbeatBody, outsideHeartbeatBody []byte
 	degradedNodes                            []NodeID
 	saturation                               saturationMeter
-	stalls                                   stallMeter
+	stalls                                   StallMeter
 	reportSender                             reportSender
 
 	mutex             sync.Mutex // A leaf lock.

@@ -124,7 +124,8 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	endsQuiet := received.UsesLink && p.quietTickCount > 0
-	if p.detector.clock == nil || p.detector.member.Process != process || endsQuiet {
+	endsSilence := p.role.isLocal && p.detector.EndsSilence(now)
+	if p.detector.clock == nil || p.detector.member.Process != process || endsQuiet || endsSilence {
 		p.needsEarlyHeartbeat.Store(true)
 	}
 	wasNeededByPeer := p.isNeededByPeer
@@ -137,7 +138,7 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	p.clock.Store(p.detector.clock)
 	p.wentSilent = p.wentSilent && p.detector.silentTicks > 0
 	p.isStale = p.isStale && (p.quietTickCount > 0 || p.detector.silentTicks > 0)
-	return hasChanged || endsQuiet || wasNeededByPeer != p.isNeededByPeer
+	return hasChanged || endsQuiet || endsSilence || wasNeededByPeer != p.isNeededByPeer
 }
 
 func (p *peer) fillEcho(next *Heartbeat) (isConnected bool) {

@@ -8,10 +8,10 @@ import (
 )
 
 func TestOnlyRepeatedStallsAddUpAndAreForgotten(t *testing.T) {
-	var meter stallMeter
-	addTicks := func(count int, interval time.Duration, isDegraded bool) stallMeter {
+	var meter StallMeter
+	addTicks := func(count int, interval time.Duration, isDegraded bool) StallMeter {
 		for range count {
-			meter.observeTick(interval, isDegraded)
+			meter.ObserveTick(interval, isDegraded)
 		}
 		return meter
 	}
@@ -43,18 +43,18 @@ func TestNodeIsStallingOnlyBesideEnoughSteadyNodes(t *testing.T) {
 		"recovered":             {true, 100, []int{0, 0}, false},
 		"others have caught up": {true, 900, []int{500, 500}, false},
 	} {
-		var others []stallMeter
+		var others []StallMeter
 		for _, ms := range test.otherMs {
-			others = append(others, stallMeter{recent: time.Duration(ms) * time.Millisecond})
+			others = append(others, StallMeter{recent: time.Duration(ms) * time.Millisecond})
 		}
-		own := stallMeter{recent: time.Duration(test.ownMs) * time.Millisecond}
-		assert.Equal(t, test.expected, detectStalling(test.wasStalling, own, others, len(others)+1), name)
+		own := StallMeter{recent: time.Duration(test.ownMs) * time.Millisecond}
+		assert.Equal(t, test.expected, DetectStalling(test.wasStalling, own, others, len(others)+1), name)
 	}
 }
 
 func TestNodeIsNotStallingBesideOthersThatLackCPUToo(t *testing.T) {
-	own := stallMeter{recent: 400 * time.Millisecond, pauses: time.Second}
+	own := StallMeter{recent: 400 * time.Millisecond, pauses: time.Second}
 	for pauses, expected := range map[time.Duration]bool{100 * time.Millisecond: true, 700 * time.Millisecond: false} {
-		assert.Equal(t, expected, detectStalling(false, own, []stallMeter{{pauses: pauses}, {pauses: pauses}}, 3), pauses)
+		assert.Equal(t, expected, DetectStalling(false, own, []StallMeter{{pauses: pauses}, {pauses: pauses}}, 3), pauses)
 	}
 }

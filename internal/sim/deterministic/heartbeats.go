@@ -62,6 +62,7 @@ func (p *process) sendHeartbeat(session *linkSession) {
 		}
 	}
 	session.detector.FillEcho(&next)
+	p.stalls.FillHeartbeat(&next)
 	isNeeded := p.sim.now < session.neededUntil
 	var report []mesh.PeerState
 	if p.node.info.Voter && p.sim.config.SubclusterCount > 1 {
@@ -72,9 +73,13 @@ func (p *process) sendHeartbeat(session *linkSession) {
 		if !inbound.acceptInbound(p.sim.now, isNeeded) {
 			return
 		}
+		endsSilence := receiver.node.info.Subcluster == p.node.info.Subcluster && inbound.detector.EndsSilence(receiver.getNow())
 		hasChanged := inbound.detector.ReceiveHeartbeat(receiver.getNow(), receiver.self.Process, p.self.Process, next)
 		if inbound.report = report; hasChanged {
 			receiver.updatePeerStates()
+		}
+		if endsSilence {
+			receiver.sendHeartbeat(inbound)
 		}
 	}
 	p.node.transmitInOrder(func() { p.sim.crossSites(p.node, session.peer, func() { receiver.deliverInput(receiveHeartbeat) }) })

@@ -69,8 +69,10 @@ func (s *linkSession) closeIfIdle(now media.Instant) (isOpen bool) {
 }
 
 func (s *linkSession) updateState(now media.Instant, isRefused bool) {
+	previous := s.state
 	if s.state = s.detector.GetState(!isRefused); s.state.Reachable || isRefused {
 		s.connectingUntil = 0
 	}
+	s.state.WentSilent = !s.state.Reachable && (previous.WentSilent || previous.Reachable && !isRefused)
 	s.state.IsConnecting = now < s.connectingUntil
 }

@@ -96,6 +96,7 @@ func (n *node) pauseProcess() (resume func()) {
 	n.sim.writeTrace("node %d is paused", n.info.ID)
 	n.pauses++
 	return func() {
+		n.sim.writeTrace("node %d resumes", n.info.ID)
 		if n.pauses--; n.isRunning() {
 			n.process.runDeferred()
 		}

@@ -48,6 +48,7 @@ type process struct {
 	updates  map[media.CameraID]coordinator.Update
 	handlers map[mesh.Kind]mesh.Handler
 	peerView
+	stallState
 	watchRevision      control.Revision
 	losesAnnouncements bool
 	leaderSeenAt       media.Instant
@@ -154,6 +155,7 @@ func (p *process) runTick() {
 		p.commitStore()
 	}
 	if p.tickCount%ticksPerHeartbeat == 0 {
+		p.measureStalls()
 		p.updateHealth()
 		p.sendHeartbeats()
 		p.updateQuorum()
@@ -166,6 +168,7 @@ func (p *process) runTick() {
 	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
 		p.isViewStale = false
 		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.nodeStates), Links: p.links, Health: p.health}
+		observation.Loads = p.listLoads()
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}
 	for _, report := range p.reports {
@@ -198,7 +201,7 @@ func (p *process) updateHealth() {
 	health := mesh.Health{
 		DiskFull:    stored.Full,
 		DiskStalled: stored.Stalled || isStalled,
-		Stalling:    p.node.stallReports > 0,
+		Stalling:    p.node.stallReports > 0 || p.isStalling,
 		Stopping:    p.isStopping,
 		LacksQuorum: p.lacksQuorum,
 		Degraded:    p.sim.degradedNode == p.node,

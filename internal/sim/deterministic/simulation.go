@@ -42,6 +42,8 @@ type Config struct {
 	ViewersFollowQuorum bool
 	// WatchesSkipRecords makes a watch that is behind deliver only the latest record of each camera.
 	WatchesSkipRecords bool
+	// MarksStallingNodes lets the measured pauses set mesh.Health.Stalling. Otherwise only faults do.
+	MarksStallingNodes bool
 	// MemoryLimitBytes and QueueBytes limit each shard's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.
 	MemoryLimitBytes, QueueBytes int64
