@@ -67,11 +67,18 @@ func (c *Coordinator) planHandOver(camera *cameraState) placement.Members {
 	}
 	for _, urgency := range urgencies {
 		next := c.findHandOver(camera.id, camera.record.Configuration, urgency)
-		if next.Owner != nil && c.checkOrSchedule(camera, max(next.DueAt, camera.epochAppliedAt.Add(minHandOverEpochAge))) {
+		if next.Owner != nil && !c.shouldCatchUpFirst(camera, next.Owner) && c.checkOrSchedule(camera, max(next.DueAt, camera.epochAppliedAt.Add(minHandOverEpochAge))) {
 			return next.Members
 		}
 	}
 	return placement.Members{}
+}
+
+// shouldCatchUpFirst reports whether the camera stays with an owner whose only fault is that it stalls. A new owner loses the packets in
+// flight and the partial frames, which costs the most while the links have a backlog.
+func (c *Coordinator) shouldCatchUpFirst(camera *cameraState, nextOwner *placement.Node) bool {
+	owner := c.view.Node(camera.record.Owner.Node)
+	return camera.isBehind() && nextOwner != owner && owner.IsOnlySlow() && !owner.Health.Degraded
 }
 
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.

@@ -96,7 +96,7 @@ func (c *Coordinator) spreadReplicas(movable []*cameraState, maxCount int) {
 // gets the next.
 func (c *Coordinator) isMovable(camera *cameraState) bool {
 	return camera.record.Owner == c.self && camera.phase == phaseIdle && !camera.requestedConfiguration.IsAssigned() &&
-		camera.status.IsSynchronized && c.now.Sub(camera.epochAppliedAt) >= placement.StableDuration
+		camera.status.IsSynchronized && !camera.isBehind() && c.now.Sub(camera.epochAppliedAt) >= placement.StableDuration
 }
 
 // listMovableCameras returns the unwatched cameras first, and the number of cameras whose move is still outstanding.

@@ -34,6 +34,7 @@ type testCluster struct {
 	hasQuorum   bool
 	commitCount int
 	demand      media.Demand
+	isBehind    bool
 	// cutLinks are down and known to be. lossyLinks lose messages, and lateLinks have overdue heartbeats.
 	cutLinks, lossyLinks, lateLinks map[link]bool
 	nextStep                        []func()
@@ -43,6 +44,7 @@ type testNode struct {
 	*Coordinator
 	domain string
 	load   mesh.Load
+	health mesh.Health
 	update Update
 	// isStopped is set for a node that takes no input.
 	isStopped bool
@@ -70,11 +72,11 @@ func (c *testCluster) isConnected(a, b *testNode) bool {
 
 func (c *testCluster) observeNodes() {
 	for _, n := range c.nodes {
-		observation := placement.Observation{Loads: map[mesh.NodeID]mesh.Load{}}
+		observation := placement.Observation{Health: n.health, Loads: map[mesh.NodeID]mesh.Load{}}
 		for _, peer := range c.nodes {
 			observation.Loads[peer.self.Node] = peer.load
 			observation.Nodes = append(observation.Nodes, control.NodeInfo{ID: peer.self.Node, FailureDomain: peer.domain, Voter: true})
-			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer)}
+			state := mesh.PeerState{Member: peer.self, Reachable: c.isConnected(n, peer), Health: peer.health}
 			state.IsLate, state.WentSilent = c.lateLinks[link{peer.self.Node, n.self.Node}], !state.Reachable
 			for _, other := range c.nodes {
 				if c.isConnected(peer, other) {
@@ -125,7 +127,8 @@ func (c *testCluster) runTick(n *testNode) {
 	}
 	if current := n.update.Record; current != nil && current.HasMember(n.self) {
 		isSynchronized := c.getServing() == current.Configuration
-		n.HandleReport(c.now, Report{Record: current, Status: replication.Status{Demand: c.demand, IsActive: true, IsSynchronized: isSynchronized}})
+		status := replication.Status{Demand: c.demand, IsActive: true, IsSynchronized: isSynchronized, IsBehind: c.isBehind}
+		n.HandleReport(c.now, Report{Record: current, Status: status})
 	}
 	n.Tick(c.now)
 	effects := n.TakeEffects()

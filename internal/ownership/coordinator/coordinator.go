@@ -181,6 +181,9 @@ func (c *Coordinator) replaceRecord(camera *cameraState, next *record.Record) {
 		if previous != nil && previous.IsAssigned() && previous.Owner != next.Owner {
 			camera.ownerChanges.addChange(c.now)
 		}
+		if !next.HasMember(c.self) {
+			camera.wakeAt = media.Never // A member's timer can be minutes away. The next evaluation sets those that still apply.
+		}
 		if next.IsEpochAhead && next.Owner == c.self {
 			c.statistics.Changes[ReasonPromise]++
 		}

@@ -72,3 +72,5 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 func (s *cameraState) isWatched() bool {
 	return s.status.Demand.Has(media.DemandWatched) || s.adoption.isWatched
 }
+
+func (s *cameraState) isBehind() bool { return s.isWatched() && s.status.IsBehind }

@@ -34,7 +34,9 @@ func (e ownerChangeCount) getCount(now media.Instant) float64 {
 	return e.count * math.Exp(-float64(now.Sub(e.updatedAt))/float64(ownerChangeMemory))
 }
 
-func (e *ownerChangeCount) addChange(now media.Instant) { *e = ownerChangeCount{e.getCount(now) + 1, now} }
+func (e *ownerChangeCount) addChange(now media.Instant) {
+	*e = ownerChangeCount{e.getCount(now) + 1, now}
+}
 
 // getToleranceEnd returns the time until which a watched camera stays with node, which is late or unreachable. A closed connection
 // has no tolerance. Pauses do not explain the lateness of a whole failure domain.

@@ -64,6 +64,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 			r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, delivery.Frame})
 		}
 		if s.isWatched() {
+			r.observeAge(s, now.Sub(delivery.EarliestCapture))
 			r.effects.Publications = append(r.effects.Publications, Publication{PublicationAccepted, s.record.Epoch, delivery})
 		}
 	}

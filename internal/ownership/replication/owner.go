@@ -75,7 +75,9 @@ func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Del
 		r.statistics.ShedLiveFrames++
 		return ErrOverloaded
 	}
-	s.lastFrameAt = now
+	if s.lastFrameAt = now; s.isWatched() {
+		r.observeAge(s, now.Sub(delivery.EarliestCapture))
+	}
 	setStatusField(r, s, &s.IsActive, true)
 	delivery.RetainPayload()
 	s.pending = append(s.pending, liveFrame{Delivery: delivery, receivedAt: now})

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
@@ -22,6 +24,8 @@ type stream struct {
 	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
+	// usualAge is that of the watched live frames at their arrival, or zero before the first.
+	usualAge time.Duration
 
 	followerState
 	ownerState
@@ -38,6 +42,8 @@ type Status struct {
 	// IsSynchronized is set once a probe has been answered (owner) or received (follower), so that a follower
 	// knows where the live sequences continue.
 	IsSynchronized bool
+	// IsBehind is set while the frames of a watched camera arrive much later than usual, because its links have a backlog.
+	IsBehind bool
 }
 
 func (s *stream) isWatched() bool { return s.Demand.Has(media.DemandWatched) }
