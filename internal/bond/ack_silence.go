@@ -32,8 +32,8 @@ func (s *Sender) FindEarliestPath(now media.Instant, isEligible func(wire.PathID
 	return id, earliest != media.Never
 }
 
-// WorkedUntilLastAck reports whether the path was not stalled when the newest ack arrived, so that only the owner has silenced it.
+// WorkedUntilLastAck reports whether only the owner has silenced the path: it worked when the newest ack arrived, or a node has just refused it.
 func (s *Sender) WorkedUntilLastAck(id wire.PathID) bool {
 	p := s.pathsByID[id]
-	return p != nil && (!p.isStalled || p.stalledAt > s.clock.updatedAt)
+	return p != nil && (!p.isStalled || p.isAbandoned && !p.isDown || p.stalledAt > s.clock.updatedAt)
 }

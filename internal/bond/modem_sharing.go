@@ -84,14 +84,17 @@ func (p *path) addServedBytes(packet *sentPacket) {
 	p.modem.servedBytes[class] = max(p.modem.servedBytes[class], p.servedBytes[class])
 }
 
-// limitBaseDelay lends a path the base delay of the modem's other paths until it has confirmed its own. A session
-// that starts behind their queue would otherwise take that queue for base delay, and keep it full.
+// limitBaseDelay lends a path the base delay of its last session and of the modem's other paths until it has confirmed its own. A
+// session that starts behind their queue would otherwise take that queue for base delay, and keep it full.
 // The bound is computed anew each time, because later acks correct clockOrigin.
 func (p *path) limitBaseDelay(clockOrigin media.Instant) {
 	if p.IsBaseConfirmed {
 		return
 	}
-	p.DepartureOrigin = p.MeasuredOrigin
+	if p.DepartureOrigin = p.MeasuredOrigin; p.inheritedDelay > 0 {
+		const longerRouteAllowance = 20 * time.Millisecond
+		p.DepartureOrigin = max(p.DepartureOrigin, clockOrigin.Add(-p.inheritedDelay-longerRouteAllowance))
+	}
 	for _, other := range p.modem.paths {
 		if other == p || !other.HasBase || other.isStalled {
 			continue

@@ -92,6 +92,8 @@ type path struct {
 	// delay is the time from a packet's departure to its arrival in mapped time (see sessionClock):
 	// the round-trip time out on this path and back on the fastest.
 	delay time.Duration
+	// inheritedDelay is the baseDelay of an earlier session that has just ended, or zero.
+	inheritedDelay time.Duration
 	// modemGoodput is the frame bytes per second that the modem can deliver for the whole vehicle.
 	// This sender's live data can get goodput, which is share of it.
 	modemGoodput, goodput, share float64
@@ -118,6 +120,8 @@ type path struct {
 	isOrdered bool
 	// hasMissedHandshake says that the latest stall began with the session, on a path that worked before.
 	hasMissedHandshake bool
+	// isAbandoned says that the latest stall began with Sender.AbandonPort, so the link is not its cause.
+	isAbandoned bool
 
 	// isDormant says that the path is not in Sender.paths. needsProbe is set when it returns there.
 	isDormant, needsProbe bool
@@ -151,7 +155,13 @@ func newPath(now media.Instant, id wire.PathID, modem *Modem, tuning *Tuning) *p
 // startSession forgets the packets and the clock of the previous session, and keeps the estimates.
 func (p *path) startSession(now media.Instant) {
 	p.sent.DropFirst(p.sent.Len())
-	p.firstNumber, p.ackedEnd, p.HasBase = 0, 0, false
+	if now.Sub(p.LastSentAt) > staleEstimateAge {
+		p.inheritedDelay = 0
+	} else if p.HasBase {
+		p.inheritedDelay = p.baseDelay()
+	}
+	// The late acks that raised lateAllowance were the previous owner's.
+	p.firstNumber, p.ackedEnd, p.HasBase, p.lateAllowance = 0, 0, false, 0
 	p.busyUntil, p.oldestDeparture = now, media.Never
 	p.replayStart, p.sampledLogEnd = p.modem.log.End(), p.modem.log.End()
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = estimate.DistantPast, estimate.DistantPast, now

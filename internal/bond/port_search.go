@@ -113,7 +113,7 @@ func (s *Sender) AllocatePort(id wire.PathID) PortIndex {
 // TryPort has a working path send its next probes from port, a result of AllocatePort, and move to it if one is acked.
 func (s *Sender) TryPort(id wire.PathID, port PortIndex) {
 	if p := s.pathsByID[id]; !p.isStalled && port > p.port {
-		p.trialPort, p.trialProbeCount = port, maxTrialProbes
+		p.trialPort, p.trialProbeCount, p.needsProbe = port, maxTrialProbes, true
 	}
 }
 
@@ -140,6 +140,7 @@ func (s *Sender) IsPortInUse(id wire.PathID, port PortIndex) bool {
 func (s *Sender) AbandonPort(now media.Instant, id wire.PathID, port PortIndex) {
 	if p := s.pathsByID[id]; p != nil && p.port == port && !p.isStalled {
 		p.markStalled(now, now)
+		p.isAbandoned = true
 		p.reinjectPackets()
 		s.startPortSearch(p)
 	}

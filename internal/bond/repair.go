@@ -163,7 +163,7 @@ func (p *path) raiseLateAllowance(now media.Instant) {
 }
 
 func (p *path) markStalled(now, silentSince media.Instant) {
-	p.isStalled, p.stalledAt, p.rebindCount, p.hasMissedHandshake = true, now, 0, false
+	p.isStalled, p.stalledAt, p.rebindCount, p.hasMissedHandshake, p.isAbandoned = true, now, 0, false, false
 	p.nextRebind = silentSince.Add(p.rebindInterval())
 }
 

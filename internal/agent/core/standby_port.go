@@ -53,10 +53,10 @@ func (c *Core) getSuccessorAddress() string {
 	return addresses[min(1, len(addresses)-1)]
 }
 
-// followSuccessor starts the searches again if a notice has changed the camera's members.
+// followSuccessor starts the searches again if a notice has changed the camera's members. The next change often follows soon.
 func (c *Core) followSuccessor(now media.Instant) {
 	if c.successor.epoch != c.info.Epoch || c.successor.address != c.getSuccessorAddress() {
-		c.startStandbySearches(now.Add(standbySearchDelay))
+		c.startStandbySearches(now)
 	}
 }
 

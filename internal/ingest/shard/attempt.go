@@ -169,6 +169,7 @@ func (c *camera) grantAttempt(a *attempt, t negotiatedParameters) {
 	welcome.ClusterTime, welcome.TimeUncertainty = s.config.Network.ClusterTime()
 	if keys := c.answerAttempt(a, welcome); keys != nil {
 		a.session = newSession(c, keys, t)
+		a.session.agentEpoch = t.grant.Epoch
 	}
 }
 

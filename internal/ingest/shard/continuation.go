@@ -10,7 +10,7 @@ import (
 // continuation lets a session outlive its epoch if the owner stays, so that the camera's links lose no time
 // to a handshake and resend no partial frame. See journal/failover.md.
 type continuation struct {
-	// agentEpoch is the highest wire.AgentStatus.Epoch of the session.
+	// agentEpoch is the highest epoch that the agent knows: that of the Welcome, or a later wire.AgentStatus.Epoch.
 	agentEpoch media.Epoch
 	// withheldAcks are durable frames of an epoch above agentEpoch. An agent must know the epoch of each durable ack.
 	withheldAcks media.SequenceSet
@@ -18,9 +18,9 @@ type continuation struct {
 	hasDroppedLive bool
 }
 
-func (s *session) canContinue() bool { return s.agentEpoch != 0 && !s.hasDroppedLive }
+func (s *session) canContinue() bool { return !s.hasDroppedLive }
 
-func (s *session) isAgentBehind() bool { return s.agentEpoch != 0 && s.agentEpoch < s.grant.Epoch }
+func (s *session) isAgentBehind() bool { return s.agentEpoch < s.grant.Epoch }
 
 // continueSession moves the session to epoch if a handshake would give it the same grant, and else ends it.
 func (c *camera) continueSession(epoch media.Epoch) {
@@ -33,7 +33,7 @@ func (c *camera) continueSession(epoch media.Epoch) {
 		hello.Incarnation = s.grant.Incarnation
 		if grant, err := c.shard.replicator.GrantSession(c.id, hello); err == nil && grant.Incarnation == hello.Incarnation {
 			s.grant.Epoch, s.grant.Demand, s.startedAt = epoch, grant.Demand, c.shard.now
-			s.sendNotice(wire.Notice{})
+			s.sendNotice(wire.Notice{Addresses: c.shard.config.ListAddresses(c.id)})
 			return
 		}
 	}

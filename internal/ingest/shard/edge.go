@@ -142,7 +142,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 		s.group.CountDrops(DropMalformed, 1)
 	case e == nil || e.camera == nil || !e.camera.handleData(d):
 		s.group.CountDrops(DropUnknownSession, 1)
-		s.sendReset(d, wire.ResetUnknownSession, s.computeToken(e))
+		s.answerUnknownSession(e, d)
 	case e.camera.isDeferred != wasDeferred:
 		e.camera.sendPriorityHint(d.route.edge)
 	}

@@ -27,3 +27,13 @@ func (s *Shard) isStandbyHello(e *entry, d *datagram) bool {
 	token, err := wire.ParseHelloToken(d.data)
 	return err == nil && token == s.computeToken(e)
 }
+
+// answerUnknownSession asks the agent of e, which may be nil, for a handshake. An owner that is cut off from the other members and from
+// most nodes sends it to another node instead: the session is probably its successor's, which a handshake would end.
+func (s *Shard) answerUnknownSession(e *entry, d *datagram) {
+	if s.missesMostNodes && e.hasOwner() && e.Owner == s.self && s.findHealth(e.Replica) == nil && s.findHealth(e.Standby) == nil {
+		s.sendReset(d, wire.ResetPartitioned, 0)
+	} else {
+		s.sendReset(d, wire.ResetUnknownSession, s.computeToken(e))
+	}
+}

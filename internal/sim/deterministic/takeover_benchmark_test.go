@@ -1,29 +1,17 @@
 package deterministic
 
 import (
-	"bytes"
-	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/agent/core"
-	"example.com/fieldcam/internal/bond"
-	"example.com/fieldcam/internal/eventloop/udpsocket"
-	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/sim/encoder"
 	cellular "example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
-	"example.com/fieldcam/internal/store"
-	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -101,27 +89,7 @@ func sumCapacity(c *plan.Camera, at media.Instant) (bytesPerSecond float64) {
 // measureTakeover appends each camera's peak picture age to peaks.
 func measureTakeover(config Config, planned []*plan.Camera, injectFault func(*Simulation), peaks map[string][]time.Duration) error {
 	s := newSimulation(config)
-	failed, connection := s.nodes[0], s.nodes[1].process.hub.NewViewer(func() {})
-	cameras := make([]*modeledCamera, len(planned))
-	for index := range cameras {
-		c := &modeledCamera{sim: s, id: media.CameraID(index + 1), timerAt: media.Never}
-		cameras[index] = c
-		s.scheduleAt(planned[index].Runs[0].Start, func() {
-			c.startAgent(planned[index])
-			connection.AddSubscription(s.now, fanout.SubscriptionID(c.id), fanout.Subscription{Camera: c.id})
-		})
-	}
-	for _, n := range s.nodes {
-		n.process.connectModeledCameras(cameras)
-	}
-	s.scheduleEvery(8*time.Millisecond, func() bool {
-		for item, exists := connection.TakeItem(s.now); exists; item, exists = connection.TakeItem(s.now) {
-			if c := cameras[item.Frame.Camera-1]; item.Frame.Track == media.TrackVideo {
-				c.peakAge, c.pictureCapturedAt = max(c.peakAge, s.now.Sub(c.pictureCapturedAt)), c.captureTimes[item.Frame.Sequence.Counter()]
-			}
-		}
-		return true
-	})
+	failed, cameras := s.nodes[0], s.startModeledCameras(planned, s.nodes[1])
 	s.runFor(takeoverFaultAt + s.drawDuration(0, 500*time.Millisecond))
 	roles := make([]string, len(cameras))
 	for index, c := range cameras {
@@ -139,105 +107,4 @@ func measureTakeover(config Config, planned []*plan.Camera, injectFault func(*Si
 		peaks[roles[index]] = append(peaks[roles[index]], max(c.peakAge, s.now.Sub(c.pictureCapturedAt)))
 	}
 	return s.err
-}
-
-// connectModeledCameras replaces the checked outputs of p, and its store by one that keeps no payload.
-func (p *process) connectModeledCameras(cameras []*modeledCamera) {
-	var commits []store.Commit
-	p.outputs.Fanout = p.hub
-	p.outputs.AppendFrame = func(frame media.Frame, epoch media.Epoch) error {
-		commits = append(commits, store.Commit{Camera: frame.Camera, Epoch: epoch, Range: frame.Sequence.ToRange()})
-		return nil
-	}
-	p.scheduleWhileRunning(store.DefaultCommitInterval, func() {
-		p.shards.HandleCommit(commits, nil)
-		commits = nil
-	})
-	p.outputs.SendDatagram = func(to *udpsocket.Endpoint, data []byte) {
-		header, _ := wire.ParseHeader(data)
-		c, port, received := cameras[header.Camera-1], bond.PortIndex(binary.BigEndian.Uint32(to[:])), bytes.Clone(data)
-		if transit := c.paths[header.Path].SendDownlink(p.sim.now, len(data)); transit.Copies > 0 {
-			p.sim.scheduleAt(transit.Arrival, func() {
-				c.core.HandleDatagram(p.sim.now, int(header.Path), port, received)
-				c.sendDatagrams()
-			})
-		}
-	}
-}
-
-// modeledCamera is an agent on the simulator's encoder and link models.
-type modeledCamera struct {
-	sim     *Simulation
-	id      media.CameraID
-	core    *core.Core
-	encoder *encoder.Encoder
-	paths   []*cellular.Path
-	edges   [wire.MaxPaths]bond.PortTable[*node]
-	timerAt media.Instant
-
-	captureTimes      []media.Instant
-	pictureCapturedAt media.Instant
-	peakAge           time.Duration
-}
-
-func (c *modeledCamera) startAgent(planned *plan.Camera) {
-	s := c.sim
-	key := wire.StreamKey{Camera: c.id, Private: s.drawKey(), Cluster: s.clusterKey.Public(), Addresses: []string{"balancer.test:1"}}
-	if addresses := s.listAddresses(nil, c.id); addresses != nil {
-		key.Addresses = addresses
-	}
-	s.control.swapRecord(record.New(c.id, key.Private.Public()))
-	for _, profile := range planned.Paths {
-		c.paths = append(c.paths, cellular.NewPath(profile))
-	}
-	run, err := core.New(s.now, core.Config{
-		Key: key.Encode(), FS: vfs.NewMem(), Directory: "/spool", SpoolLimit: unlimitedBytes, PathCount: len(c.paths),
-		MinBitrate: int(planned.Encoder.MinKbps * 1000), MaxBitrate: int(planned.Encoder.Kbps * 1000),
-		WallClock: s.getClusterTime(), Random: s.keyRandom,
-	})
-	if s.requireSuccess(err) {
-		c.core, c.encoder = run, encoder.New(planned.Encoder, s.now)
-		c.captureFrame()
-	}
-}
-
-func (c *modeledCamera) captureFrame() {
-	s := c.sim
-	if c.core.TakeKeyframeRequest() {
-		c.encoder.RequestKeyframe()
-	}
-	frame := c.encoder.NextFrame()
-	c.captureTimes = append(c.captureTimes, s.now)
-	_, err := c.core.Capture(s.now, core.Sample{Keyframe: frame.IsKeyframe, Captured: s.now, Payload: frame.Payload()})
-	s.requireSuccess(err)
-	c.encoder.SetTarget(s.now, float64(c.core.BitrateTarget())/1000)
-	c.sendDatagrams()
-	s.scheduleAt(c.encoder.NextCaptureTime(), c.captureFrame)
-}
-
-func (c *modeledCamera) sendDatagrams() {
-	s := c.sim
-	for datagram, isDue := c.core.NextDatagram(s.now, s.packetBuffer[:]); isDue; datagram, isDue = c.core.NextDatagram(s.now, s.packetBuffer[:]) {
-		selected := c.edges[datagram.Path].SelectPort(s.now, datagram.Port)
-		if *selected == nil {
-			*selected = cmp.Or(s.findAddressedNode(datagram.Address), s.drawNode())
-		}
-		edge, received := *selected, udpsocket.Datagram{Data: bytes.Clone(datagram.Payload)}
-		binary.BigEndian.PutUint32(received.From[:], uint32(datagram.Port))
-		if transit := c.paths[datagram.Path].SendUplink(s.now, len(datagram.Payload)); transit.Copies > 0 {
-			s.scheduleAt(transit.Arrival, func() {
-				received.ArrivedAt = s.now
-				edge.process.deliverInput(func() { edge.process.shards.SelectShard(c.id).ReceiveDatagram(&received) })
-			})
-		}
-	}
-	if deadline := max(c.core.Deadline(), s.now.Add(time.Millisecond)); deadline < c.timerAt {
-		c.timerAt = deadline
-		s.scheduleAt(deadline, func() {
-			if c.timerAt == deadline {
-				c.timerAt = media.Never
-				c.sendDatagrams()
-			}
-		})
-	}
 }
