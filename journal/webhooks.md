@@ -35,22 +35,23 @@ The registry has only a salt. The signing key is derived from it and the cluster
 
 ## Measurement
 
-Nine nodes in three sites as processes on one shared 32-core machine at a load of about 50, with 2,000 cameras of 20 kbit/s, and 20 alerts and 20 acknowledgements
-a second. The time runs from the start of the request that raises an alert, with its TLS handshake, until the receiver has verified the message.
+Nine nodes in three sites as processes on one shared 32-core machine, with 2,000 cameras of 20 kbit/s, and 20 alerts and 20 acknowledgements a second. The time runs
+from the start of the request that raises an alert, with its TLS handshake, until the receiver has verified the message. Other work kept the machine at a load of 50 to 90.
+The first run competed with it, and the second had a higher priority.
 
-| phase | median | p99 | maximum |
-| --- | --- | --- | --- |
-| No fault | 40 ms | 250 ms | 297 ms |
-| The sender's site is paused | 31 ms | 515 ms | 541 ms |
-| It resumes | | | 339 ms |
-| The sender's site is killed | | | 246 ms |
-| It restarts with empty disks | | | 433 ms |
-| A site is isolated | | | 308 ms |
-| The partition heals | | | 1,012 ms |
-| All 2,000 cameras stop | | | 197 ms |
+| phase | first run, maximum | second run, median | p99 | maximum |
+| --- | --- | --- | --- | --- |
+| No fault | 297 ms | 24 ms | 39 ms | 54 ms |
+| The sender's site is paused | 541 ms | 25 ms | 274 ms | 302 ms |
+| It resumes | 339 ms | 26 ms | 36 ms | 105 ms |
+| Another site is killed | 246 ms | 26 ms | 39 ms | 52 ms |
+| It restarts with empty disks | 433 ms | 27 ms | 47 ms | 67 ms |
+| The third site is isolated | 308 ms | 25 ms | 276 ms | 279 ms |
+| The partition heals | 1,012 ms | 24 ms | 47 ms | 105 ms |
+| All 2,000 cameras stop | 197 ms | 23 ms | 33 ms | 38 ms |
 
-All 2,980 alerts and 2,980 acknowledgements arrived. 8 of about 10,000 messages were duplicates. No fault of a site caused an event of a camera. The 2,000 `camera.offline`
-messages arrived 23.2 to 24.5 s after the cameras stopped, of which 20 s is the deliberate delay.
+In each run all 2,980 alerts arrived. Of about 10,000 messages, 8 were duplicates in the first and 30 in the second, most of them from the resumed node. No fault of a site
+caused an event of a camera. The 2,000 `camera.offline` messages arrived 23.2 to 24.5 s after the cameras stopped, of which 20 s is the deliberate delay.
 
 The outbox's benchmark (`go test ./internal/webhook -run none -bench .`) takes 5.5 µs for each event with 1,000 pending, and 6.0 µs with 50,000.
 
