@@ -20,17 +20,17 @@ func TestStateFollowsFromTheEvidence(t *testing.T) {
 	times, gap := stream.Times(50, 60), []media.TimeRange{stream.Times(20, 100)}
 	type change = func(*Evidence)
 	var (
-		hasPause     change = func(e *Evidence) { e.Readable = collect(stream.Frames(0, 20), resumed.Frames(20, 40)) }
-		hasHole      change = func(e *Evidence) { e.Readable = collect(stream.Frames(0, 20), stream.Frames(100, 120)) }
-		wasStored    change = func(e *Evidence) { e.Missing = collect(stream.Frames(20, 100)) }
-		hasLossEvent change = func(e *Evidence) { e.Records.lost[media.SeriesMain] = gap }
-		isInBacklog  change = func(e *Evidence) { e.Backlog.Pending = gap }
-		wasDeleted   change = func(e *Evidence) { e.DeletedBefore = stream.Time(100) }
-		hasNoReport  change = func(e *Evidence) { e.Backlog.ReportedAt = 0 }
-		lacksOneDisk change = func(e *Evidence) { e.IsExhaustive = false }
-		lacksNodes   change = func(e *Evidence) { e.IsComplete, e.IsExhaustive = false, false }
-		hadSharedKey change = func(e *Evidence) { e.Registration.SharedKeyEnd = stream.Time(200) }
-		sourceEnded  change = func(e *Evidence) { e.Backlog.HasSourceEnded = true }
+		hasPause       = func(e *Evidence) { e.Readable = collect(stream.Frames(0, 20), resumed.Frames(20, 40)) }
+		hasHole        = func(e *Evidence) { e.Readable = collect(stream.Frames(0, 20), stream.Frames(100, 120)) }
+		wasStored      = func(e *Evidence) { e.Missing = collect(stream.Frames(20, 100)) }
+		hasLossEvent   = func(e *Evidence) { e.Records.lost[media.SeriesMain] = gap }
+		isInBacklog    = func(e *Evidence) { e.Backlog.Pending = gap }
+		wasDeleted     = func(e *Evidence) { e.DeletedBefore = stream.Time(100) }
+		hasNoReport    = func(e *Evidence) { e.Backlog.ReportedAt = 0 }
+		lacksOneDisk   = func(e *Evidence) { e.IsExhaustive = false }
+		lacksNodes     = func(e *Evidence) { e.IsComplete, e.IsExhaustive = false, false }
+		hadSharedKey   = func(e *Evidence) { e.Registration.SharedKeyEnd = stream.Time(200) }
+		hasSourceEnded = func(e *Evidence) { e.Backlog.HasSourceEnded = true }
 	)
 	for _, test := range []struct {
 		name     string
@@ -72,7 +72,7 @@ func TestStateFollowsFromTheEvidence(t *testing.T) {
 			e.Records.lost[media.SeriesMain] = []media.TimeRange{{Start: gap[0].Start, End: times.Start}, {Start: times.Start + 1, End: gap[0].End}}
 		}}, StateLost},
 		{"the camera has not reported since", []change{hasNoReport}, StateNotUploaded},
-		{"the same, but its source has ended", []change{hasNoReport, sourceEnded}, StateUnknown},
+		{"the same, but its source has ended", []change{hasNoReport, hasSourceEnded}, StateUnknown},
 	} {
 		evidence := Evidence{
 			Readable:   collect(stream.Frames(0, 20), restarted.Frames(0, 20)),

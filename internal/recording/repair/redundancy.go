@@ -89,14 +89,7 @@ func compareCameras(
 		}
 	}
 	hasSeveralDomains := len(control.ListDomains(serving)) > 1
-	var writableDomains, expectedDomains []string
-	for _, node := range nodes {
-		if node.isPermanent() && node.sumFreeBytes() > 0 {
-			writableDomains = append(writableDomains, node.info.FailureDomain)
-		} else if node.isExpectedBack() {
-			expectedDomains = append(expectedDomains, node.info.FailureDomain)
-		}
-	}
+	writableDomains, expectedDomains := listTargetDomains(nodes)
 	result := redundancy{
 		catalog: catalog{
 			Readable: make(store.Inventory, len(cameras)), Missing: store.Inventory{}, Lost: store.Inventory{}, Nodes: listWitnessedNodes(previous, nodes),
@@ -155,6 +148,18 @@ func compareCameras(
 		result.addMissing(camera, missing, findMissing(reported), previous, nodes)
 	}
 	return result
+}
+
+// listTargetDomains returns the failure domains of the nodes that can take a copy now, and of those that are expected back.
+func listTargetDomains(nodes []*nodeState) (writable, expected []string) {
+	for _, node := range nodes {
+		if node.isPermanent() && node.sumFreeBytes() > 0 {
+			writable = append(writable, node.info.FailureDomain)
+		} else if node.isExpectedBack() {
+			expected = append(expected, node.info.FailureDomain)
+		}
+	}
+	return writable, expected
 }
 
 func (r *redundancy) markOpen(camera media.CameraID, spans store.SpanSet) {
