@@ -45,7 +45,7 @@ func (c *Coordinator) getAbandonTime(camera *cameraState) media.Instant {
 	if c.canServe(current) {
 		return media.Never
 	}
-	members, deadline := current.ListMembers(), media.Instant(0)
+	members, deadline, silentCount := current.ListMembers(), media.Instant(0), 0
 	cutLinkDelay := time.Duration(slices.Index(members, c.self)+1) * partialPartitionDelay
 	if c.areOthersBehindCutLinks(current) && c.countAliveMembers(current) == 1 { // If they have taken over, the record will say so.
 		cutLinkDelay = recoveryDelay
@@ -56,11 +56,14 @@ func (c *Coordinator) getAbandonTime(camera *cameraState) media.Instant {
 		case c.isBehindCutLink(camera, member):
 			deadline = max(deadline, max(c.getSuspicionTime(camera, member), camera.epochAppliedAt).Add(cutLinkDelay))
 		default:
-			deadline = max(deadline, c.getSuspicionTime(camera, member))
+			if deadline = max(deadline, c.getSuspicionTime(camera, member)); !c.isReachable(member.Node) {
+				silentCount++
+			}
 		}
 	}
-	// The next configuration could not serve before this deadline, and the silent members may return.
-	if since := c.getSecondSilenceTime(members, camera.epochAppliedAt); since != media.Never {
+	// The next configuration could not serve before this deadline, and the silent members may return. The deadline is unknown
+	// until the other nodes suspect them too.
+	if since := c.getSecondSilenceTime(members, camera.epochAppliedAt); since != media.Never || silentCount > 1 {
 		return max(deadline, c.getSealDeadline(since))
 	}
 	return deadline

@@ -54,3 +54,17 @@ func TestStalledMajorityIsReachableOneRoundTripAfterItResumes(t *testing.T) {
 		assert.Len(t, s.nodes[2].process.reaches, 2, "phase %d", phase)
 	}
 }
+
+// The first node that suspects both members must not commit before the seal timeout: that would start the timeout again.
+func TestSurvivorOfTwoHungMembersServesAfterOneSealTimeout(t *testing.T) {
+	for seed := range uint64(12) {
+		s := startThreeMemberCluster(t, Config{Seed: seed, NodeCount: 9, DomainCount: 3, SubclusterCount: 1, CameraCount: 1, SiteRoundTrip: 20 * time.Millisecond})
+		s.runFor(s.drawDuration(0, time.Second))
+		c := s.cameras[0]
+		endEpoch := c.getRecord().GetEndEpoch()
+		s.pauseNodes(c.getMemberNodes()[1:])
+		s.runFor(1400 * time.Millisecond)
+		assert.GreaterOrEqual(t, c.agent.highestEpoch, endEpoch, "seed %d", seed)
+		require.NoError(t, s.err)
+	}
+}
