@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// backchannelIdleTimeout closes a backchannel, of which many cameras have only one for all their clients.
-	backchannelIdleTimeout = 30 * time.Second
+	// backchannelIdleTimeout closes a backchannel, since the camera sends its video on that session too, and may have only one.
+	backchannelIdleTimeout = 10 * time.Second
 	// backchannelFlushDelay is the pause after which a talk is taken to have ended.
 	backchannelFlushDelay = 80 * time.Millisecond
 	// backchannelRetryDelay is how long a failure to open is the answer to further talks, unless a listener takes them.

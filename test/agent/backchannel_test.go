@@ -32,7 +32,7 @@ type cameraLoudspeaker struct {
 }
 
 func (l *cameraLoudspeaker) addSession(session *gortsplib.ServerSession) {
-	if medias := session.Medias(); len(medias) != 1 || !medias[0].IsBackChannel {
+	if medias := session.Medias(); len(medias) != 3 { // Like GStreamer, it needs all tracks.
 		return
 	}
 	session.OnPacketRTPAny(func(_ *description.Media, _ format.Format, packet *rtp.Packet) {

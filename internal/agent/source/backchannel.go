@@ -31,7 +31,7 @@ func IsRTSP(location string) bool {
 }
 
 // Backchannel plays speech on a camera, as section 5.3 of the ONVIF Streaming Specification describes. It has an RTSP session of
-// its own, so that it cannot disturb the video.
+// its own, so that no fault of it ends that of the video.
 type Backchannel struct {
 	session *rtspSession
 	format  backchannelFormat
@@ -57,6 +57,11 @@ func OpenBackchannel(ctx context.Context, location string, checkAddress func(net
 	client := &b.session.client
 	client.RequestBackChannels, client.WriteQueueSize, client.WriteTimeout = true, backchannelQueueSize, media.MaxSpeechAge
 	client.OnDecodeError, client.OnPacketsLost = func(error) {}, func(uint64) {}
+	prepareRequest := client.OnRequest
+	client.OnRequest = func(request *base.Request) {
+		delete(request.Header, "Range") // GStreamer would seek, which fails with a backchannel.
+		prepareRequest(request)
+	}
 	if err := client.Start(); err != nil {
 		return nil, err
 	}
@@ -74,18 +79,27 @@ func (b *Backchannel) startSession(address *base.URL) error {
 	if status, _ := errors.AsType[liberrors.ErrClientBadStatusCode](err); status.Code == base.StatusOptionNotSupported {
 		return ErrNoBackchannel
 	} else if err != nil {
-		return r.filter.explainError(err)
+		return fmt.Errorf("the camera did not describe its backchannel: %w", r.filter.explainError(err))
 	}
 	if b.format, err = selectBackchannelFormat(session, r.filter); err != nil {
 		return err
 	}
+	// A server that is built on GStreamer may discard the speech of a session that leaves out a track. The packets are ignored.
+	for _, track := range session.Medias {
+		if !track.IsBackChannel {
+			_ = r.setUpTrack(session, track) // Other cameras need only the backchannel.
+		}
+	}
 	if err := r.setUpTrack(session, b.format.track); err != nil {
-		return fmt.Errorf("set up the backchannel: %w", err)
+		return fmt.Errorf("the camera did not set up its backchannel: %w", err)
 	}
 	var drawn [6]byte
 	_, _ = rand.Read(drawn[:]) // It never fails.
 	b.header = rtp.Header{Version: 2, PayloadType: b.format.PayloadType(), SequenceNumber: binary.BigEndian.Uint16(drawn[:]), Timestamp: binary.BigEndian.Uint32(drawn[2:])}
-	return r.filter.explainError(sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }))
+	if err := sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }); err != nil {
+		return fmt.Errorf("the camera did not start its backchannel: %w", r.filter.explainError(err))
+	}
+	return nil
 }
 
 // WritePacket sends packet, which is due now.
