@@ -112,9 +112,9 @@ func (c *camera) readSource(ctx context.Context, settings source.Config, videoTr
 	if videoTrack == media.TrackVideo {
 		sourceCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		location, checkAddress := settings.Location, settings.CheckAddress
+		backchannel := source.Config{Location: settings.Location, CheckAddress: settings.CheckAddress, Logger: settings.Logger}
 		c.loop.postEvent(ctx, func(media.Instant) {
-			c.speech.setSource(sourceCtx, source.Config{Location: location, CheckAddress: checkAddress})
+			c.speech.setSource(sourceCtx, backchannel)
 		})
 	}
 	isDiskWorking := true

@@ -135,7 +135,7 @@ func (o *speechOutput) runBackchannel(sourceCtx context.Context, settings source
 	}
 	update(func(media.Instant) { o.queue, o.isOpen = nil, false })
 	cancel()
-	<-closed
+	settings.Logger.Debug("the backchannel has closed", "cause", err, "error", <-closed)
 }
 
 func describeAlerts(receipts []spool.AlertReceipt) (alerts []control.Alert) {

@@ -46,7 +46,7 @@ func (s *Server) serveTalk(c *call) error {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer cancel()
-	defer conn.Close(websocket.StatusNormalClosure, "") //nolint:errcheck // The connection may be closed already.
+	defer conn.Close(websocket.StatusNormalClosure, "")
 	inputs, ended := make(chan talk.Input), make(chan struct{})
 	defer close(ended)
 	reader.Go(func() { readSpeech(ctx, conn, inputs, ended) })

@@ -31,7 +31,7 @@ var fileNameEndings = map[media.Track]string{
 	media.TrackAudio:    "_audio-only.mp4",
 	media.TrackPosition: ".gpx",
 	media.TrackEvent:    "", // Events are in the manifest.
-	media.TrackSpeech: "_dispatcher.mp4",
+	media.TrackSpeech:   "_dispatcher.mp4",
 }
 
 // cameraWriter writes the files of one camera and its entry in the manifest.

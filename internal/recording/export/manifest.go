@@ -119,9 +119,9 @@ type File struct {
 	// VideoCodec is that of a file of video. The manifest omits it for H.264.
 	VideoCodec media.VideoCodec `json:"video_codec,omitempty"`
 	// Talk is nil unless the file has a dispatcher's speech.
-	Talk *Talk `json:"talk,omitempty"`
-	Bytes      int64            `json:"bytes"`
-	SHA256     string           `json:"sha256"`
+	Talk   *Talk  `json:"talk,omitempty"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
 	// FirstCaptureTime is the capture time of the picture at playback position 0.
 	FirstCaptureTime media.Timestamp `json:"first_capture_time"`
 	LastCaptureTime  media.Timestamp `json:"last_capture_time"`

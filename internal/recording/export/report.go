@@ -38,7 +38,7 @@ var trackDescriptions = map[media.Track]string{
 	media.TrackAudio:    "Sound",
 	media.TrackPosition: "GPS positions",
 	media.TrackEvent:    "Alerts, bookmarks and dispatchers' speech",
-	media.TrackSpeech: "Speech of a dispatcher",
+	media.TrackSpeech:   "Speech of a dispatcher",
 }
 
 var gapDescriptions = map[string]string{
