@@ -33,7 +33,7 @@ addresses, and then merged mutable rows in three variants. [restore.md](restore.
 | flaw | how it showed | correction |
 | --- | --- | --- |
 | A record kept only the first and last time of a repeated revocation. A rotation between them lost the middle one. | `TestRandomMergesKeepTheLatestKeyAndEveryRevocation`, seed 8 | It keeps them all. |
-| A merge recorded that it had seen a user whom it did not add. A later restore of a newer backup took that marker, without a row, for a deletion. | Reading | No marker is written for a row that is not added. |
+| A merge recorded that it had seen a user whom it did not add. A later restore of a newer backup took that marker, without a row, for a deletion. | Reading | Such a marker has a name of its own, which other histories ignore. Writing none made a late disk withdraw the row again, once the administrator had added it. |
 | The daily comparison inherited every generation. Two promoted clusters then stopped uploading what the other had, and evicted nothing. | Three seeds of `TestRandomHistoriesOfTwoClustersLoseNothing` | It inherits only older ones, as before. A promotion, a new generation and a take-over inherit all. |
 | A clone is not quarantined, so its policy in the bucket could release real holds. | Reading | A policy carries no markers and releases nothing. Only a disk of an earlier, promoted lineage does. |
 | A drill's single sign-on checks would use the real cluster's refresh tokens again, for which providers revoke them. | Reading | A quarantined cluster makes none. |

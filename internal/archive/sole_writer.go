@@ -70,6 +70,9 @@ func (a *Archive) supersedeInherited(ctx context.Context) error {
 	}
 	mark, err := a.cipher.encodeDocument(manifest{})
 	return cmp.Or(err, a.modifyHead(ctx, func(h *head) error {
+		if !h.MustSupersede {
+			return control.ErrConflict // Another node has done it.
+		}
 		err := a.inheritGenerations(ctx, h, math.MaxUint64) // Another restore may have begun one during the quarantine.
 		for i := 0; i < len(h.Inherited) && err == nil; i++ {
 			err = a.putKey(ctx, a.formatSupersededKey(h.Inherited[i].Generation), bytes.NewReader(mark))

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 	"time"
@@ -70,8 +71,9 @@ func (u *User) restrictTo(other *User) {
 	}
 	u.Groups = slices.DeleteFunc(u.Groups, func(group string) bool { return !other.CoversGroup(group) })
 	u.OIDCGroups = slices.DeleteFunc(u.OIDCGroups, func(group string) bool { return !slices.Contains(other.OIDCGroups, group) })
-	if other.PasswordChangedAt >= u.PasswordChangedAt { // Both are zero if an earlier release has changed it.
-		u.Password, u.PasswordChangedAt = other.Password, other.PasswordChangedAt
+	// Both orders are equal if the earliest releases have changed it.
+	if cmp.Or(cmp.Compare(other.PasswordChangedAt, u.PasswordChangedAt), cmp.Compare(other.PasswordRevision, u.PasswordRevision)) >= 0 {
+		u.Password, u.PasswordChangedAt, u.PasswordRevision = other.Password, other.PasswordChangedAt, other.PasswordRevision
 	}
 	if u.Disabled = u.Disabled || other.Disabled; u.Generation != other.Generation { // Either side may have ended the other's sessions.
 		u.Generation = rand.Text()

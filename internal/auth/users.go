@@ -25,6 +25,8 @@ type User struct {
 	Generation string `json:"generation"`
 	// PasswordChangedAt orders passwords across a restore. It is zero for the first password, and always rises.
 	PasswordChangedAt int64 `json:"password_changed_at_ns,omitempty"`
+	// PasswordRevision orders the passwords that earlier releases have set.
+	PasswordRevision control.Revision `json:"password_revision,omitempty"`
 }
 
 var userSchema = control.Schema[User]{Prefix: "auth/users/", Version: 1, Tracking: control.TrackWrites}

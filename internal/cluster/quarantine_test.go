@@ -91,6 +91,16 @@ func TestDrillThatJoinsBeforeAnyRealDiskBringsOnlyItsHolds(t *testing.T) {
 	assert.Empty(t, live.getValue(testTokenKey))
 }
 
+func TestStateOfADrillIsReplacedByABackupButRestoredOnlyWithOverwrite(t *testing.T) {
+	t.Parallel()
+	n := startTestCluster(t, 1).nodes[0]
+	backupFile := n.writeBackup()
+	n.stop()
+	require.NoError(t, n.restoreInQuarantine("", false))
+	require.ErrorContains(t, n.restoreInQuarantine("", false), "may be that of a drill")
+	require.NoError(t, n.restoreInQuarantine(backupFile, false))
+}
+
 func TestDrillFlagRefusesTheStateOfARealNode(t *testing.T) {
 	t.Parallel()
 	n := startTestCluster(t, 1).nodes[0]

@@ -54,13 +54,16 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
+	if restore.IsQuarantined(state.Snapshot) && !options.Overwrite && !options.IsDrill {
+		return time.Time{}, errors.New("the state to restore was never promoted, and may be that of a drill; restore a backup, or pass --overwrite")
+	}
 	state.Node = restoringNodeID
 	restored, err := newStore(state, node, options.Logger)
 	if err != nil {
 		return time.Time{}, err
 	}
 	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
-	if options.IsDrill && local.Snapshot.Revision != 0 && !control.FindSeed(local.Snapshot.Entries).Value.Restore.IsQuarantined {
+	if options.IsDrill && local.Snapshot.Revision != 0 && !restore.IsQuarantined(local.Snapshot) {
 		return time.Time{}, errors.New("--drill needs a state_directory that no real node has used; run it on a spare host")
 	}
 	client := rpc.NewClient(restored.credentials.NewClientTLS(), getSourceIP(node)) // Nodes of any lineage answer it.
@@ -111,7 +114,7 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 	case localRecord.Value.Secrets.NoiseKey != backupRecord.Value.Secrets.NoiseKey:
 		return backup, fmt.Errorf("%q is a backup of another cluster; pass --overwrite to replace this node's cluster with it",
 			options.BackupFile)
-	case local.Snapshot.Revision > backup.Snapshot.Revision:
+	case local.Snapshot.Revision > backup.Snapshot.Revision && !restore.IsQuarantined(local.Snapshot):
 		return backup, fmt.Errorf("this node's own state is newer than %q; restore without a file, or pass --overwrite", options.BackupFile)
 	}
 	return backup, nil

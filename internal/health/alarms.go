@@ -61,8 +61,8 @@ func (m *Monitor) computeAlarms(role auth.Role, state *State, rules []retention.
 	if !state.HasQuorum {
 		recovery = m.config.DescribeRecovery()
 	}
-	m.addRestoreSteps(&alarms, role)
 	alarms.addOutages(nodes, state.HasQuorum, recovery)
+	m.addRestoreSteps(&alarms, role)
 	alarms.addNodeFaults(nodes)
 	alarms.addCutLinks(state.cutLinks)
 	alarms.add(state.HasQuorum && len(state.cutOffNames) > 0, client.AlarmNodeDown,

@@ -1,6 +1,8 @@
 package health
 
 import (
+	"slices"
+
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/fieldcam/client"
@@ -13,6 +15,9 @@ func (m *Monitor) isQuarantined() bool {
 }
 
 func (m *Monitor) addRestoreSteps(alarms *alarmList, role auth.Role) {
+	// Monitoring that predates the quarantine watches only this kind.
+	alarms.add(m.isQuarantined() && !slices.ContainsFunc(*alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmNotSaving }),
+		client.AlarmNotSaving, "Frames are not being saved until the cluster is promoted.")
 	alarms.add(m.isQuarantined(), client.AlarmQuarantine, "This restored cluster is in quarantine: no video is saved, and cameras keep "+
 		`their footage until their spools are full. Unless it is a drill, an administrator must run "fieldcam cluster promote".`)
 	if role == auth.RoleAdministrator && m.config.CountUnappliedChanges != nil {

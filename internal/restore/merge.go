@@ -109,7 +109,10 @@ func (r Rules) planKeys(p *plan, other *state, keys []string) error {
 		} else if !bytes.Equal(value, entry.Value) {
 			p.groups[key] = []control.Op{control.Put(key, value).IfRevision(entry.Revision)}
 		}
-		if version != "" && (value != nil || entry.Exists() || !otherEntry.Exists()) { // The marker of a row that is not added would read as its deletion.
+		if version != "" {
+			if value == nil && !entry.Exists() && otherEntry.Exists() {
+				version = listedMarkerPrefix + version
+			}
 			p.groups[key] = append(p.groups[key], control.NewChangeMarkerOp(key, version))
 		}
 		for _, description := range unapplied {

@@ -17,6 +17,9 @@ import (
 // legacyTombstonePrefix precedes the hash of a key that an earlier release has deleted. Such a tombstone counts as a change marker.
 const legacyTombstonePrefix = "restore/deleted/"
 
+// listedMarkerPrefix begins the name of a marker for a row that a merge has not added. Any other would read as its deletion.
+const listedMarkerPrefix = "listed-"
+
 // legacyTrackedPrefixes are the records whose changes by earlier releases an untrackedRange finds.
 var legacyTrackedPrefixes = []string{"auth/tokens/", "auth/users/", "gateways/", "recording/retention/", control.NodeSchema.Prefix}
 
@@ -32,6 +35,11 @@ var untrackedSchema = control.Schema[untrackedRange]{Prefix: "restore/untracked"
 
 func hashText(text string) string { return strconv.FormatUint(xxhash.Sum64String(text), 16) }
 
+// IsQuarantined reports whether snapshot is the state of a restored cluster that was never promoted.
+func IsQuarantined(snapshot control.Update) bool {
+	return control.FindSeed(snapshot.Entries).Value.Restore.IsQuarantined
+}
+
 // state is a snapshot of one history.
 type state struct {
 	revision control.Revision
@@ -45,7 +53,7 @@ type state struct {
 func newState(snapshot control.Update) *state {
 	s := &state{revision: snapshot.Revision, entries: map[string]control.Entry{}, markers: map[string][]string{}}
 	for _, entry := range snapshot.Entries {
-		if marker, isMarker := strings.CutPrefix(entry.Key, control.ChangeMarkerPrefix); isMarker {
+		if marker, isMarker := strings.CutPrefix(entry.Key, control.ChangeMarkerPrefix); isMarker && !strings.HasPrefix(path.Base(marker), listedMarkerPrefix) {
 			key := marker[:strings.LastIndexByte(marker, '/')]
 			s.markers[key] = append(s.markers[key], path.Base(marker))
 		} else {
@@ -53,7 +61,7 @@ func newState(snapshot control.Update) *state {
 		}
 	}
 	row, _ := untrackedSchema.DecodeEntry(s.entries[untrackedSchema.Prefix]) // The zero value contains no revision.
-	s.untracked, s.isQuarantined = row.Value, control.FindSeed(snapshot.Entries).Value.Restore.IsQuarantined
+	s.untracked, s.isQuarantined = row.Value, IsQuarantined(snapshot)
 	return s
 }
 
@@ -91,7 +99,8 @@ func (s *state) findUnmergedVersion(other *state, key string) string {
 		markers = append(markers, fmt.Sprint("revision ", entry.Revision))
 	}
 	version := hashText(fmt.Sprint(markers, other.isQuarantined))
-	if slices.Contains(own, version) || !slices.ContainsFunc(markers, func(marker string) bool { return !slices.Contains(own, marker) }) {
+	isListed := s.entries[control.NewChangeMarkerOp(key, listedMarkerPrefix+version).Key].Exists()
+	if isListed || slices.Contains(own, version) || !slices.ContainsFunc(markers, func(marker string) bool { return !slices.Contains(own, marker) }) {
 		return ""
 	}
 	return version

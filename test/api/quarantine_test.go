@@ -61,6 +61,7 @@ func TestFootageOfAQuarantineIsSavedByWhicheverClusterBecomesTheRealOne(t *testi
 			})
 			f.waitForFootage(t, camera.ID) // That from before the restore.
 			w.requireFailure("hold release "+holds[0].ID+" --yes", "quarantine")
+			assert.Contains(t, w.runCommand("status --json"), client.AlarmNotSaving)
 			assert.NotContains(t, w.runCommand("status --json"), client.AlarmDiskFault)
 
 			if ending == "promotion" {

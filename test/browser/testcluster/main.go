@@ -150,6 +150,8 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	case "getAccess":
 		config := f.cluster.ClientConfig()
 		return map[string]any{"addresses": config.Addresses, "token": config.Token, "ingestAddresses": f.ingestAddresses}, nil
+	case "getConfigFile":
+		return f.cluster.Nodes()[r.Index].ConfigFile, nil
 	case "drawAddress":
 		return f.cluster.DrawAddress(), nil
 	case "startRTSPRelay":
