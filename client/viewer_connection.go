@@ -147,9 +147,10 @@ func (c *viewerConnection) handleRecord(recordType protocol.RecordType, body []b
 }
 
 func (c *viewerConnection) handleNotice(notice protocol.Notice) {
-	if notice.Type == protocol.NoticeNode {
+	switch notice.Type {
+	case protocol.NoticeNode:
 		c.node.Store(new(notice))
-	} else if notice.Type == protocol.NoticeRoundTrip {
+	case protocol.NoticeRoundTrip:
 		c.roundTrip.Store(int64(time.Duration(notice.DelayMs) * time.Millisecond))
 	}
 	if primary := c.primary.Load(); primary != nil {

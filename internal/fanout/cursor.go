@@ -104,10 +104,10 @@ func (c *cursor) selectEntry(now media.Instant) *entry {
 	}
 	c.chooseVideo(now)
 	for _, series := range media.SeriesByPriority {
-		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current || series == media.SeriesMain && now < c.video.mainHeldUntil {
+		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current {
 			continue
 		}
-		if next := c.selectEntryOf(now, series); next != nil && c.options.Codecs.Contains(next.VideoCodec()) {
+		if next := c.selectEntryOf(now, series); next != nil && c.options.Codecs.Contains(next.VideoCodec()) && !c.isHeldBySlowStart(now, next) {
 			return next
 		}
 	}

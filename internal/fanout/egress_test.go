@@ -1,6 +1,7 @@
 package fanout_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,8 +54,8 @@ func TestFeedInSlowStartWaitsForTheLowRateAndThenTakesTheMainVideo(t *testing.T)
 				tracks = append(tracks, item.Frame.Track)
 			}
 		}
-		assert.NotContains(t, tracks[:50], media.TrackVideo)
-		assert.NotContains(t, tracks[51:], media.TrackLowVideo)
+		// The low rate is 8 frames behind when the main keyframe comes.
+		assert.Equal(t, slices.Concat(slices.Repeat([]media.Track{media.TrackLowVideo}, 42), slices.Repeat([]media.Track{media.TrackVideo}, 10)), tracks)
 	})
 }
 

@@ -146,13 +146,14 @@ func (s *stream) trimCache(now media.Instant, cached *cache) {
 		oldest := &cached.entries[0]
 		// Only the current GOP's keyframe, and with it the frames after it, outlasts the history.
 		var retention time.Duration
-		if oldest.Sequence == cached.lastKeyframe {
+		switch {
+		case oldest.Sequence == cached.lastKeyframe:
 			retention = lastPictureDuration
-		} else if keepsHistory {
+		case keepsHistory:
 			if retention = historyDuration; s.hub.cachedBytes.Load() > s.hub.config.CacheBytes*shortHistoryPercent/100 {
 				retention /= 2
 			}
-		} else if oldest.Sequence > cached.lastKeyframe {
+		case oldest.Sequence > cached.lastKeyframe:
 			retention = recentDuration // The rest of this GOP can be read from the store, and these frames not yet.
 		}
 		if now.Sub(oldest.arrivedAt) < retention || watched && startsWithRecentLowRateGOP(cached.entries, now.Add(-retention)) {

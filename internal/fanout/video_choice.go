@@ -27,8 +27,14 @@ type videoChoice struct {
 	skippedUntil media.SeriesSequences
 }
 
-// lowRateWait is the usual time from a demand for the low rate until the camera has sent its GOP so far.
-const lowRateWait = 500 * time.Millisecond
+const (
+	// lowRateWait is the usual time from a demand for the low rate until the camera has sent its GOP so far.
+	lowRateWait = 500 * time.Millisecond
+	// A feed in slow start gets its low rate slowStartLag behind, until the first main keyframe or maxLagDuration after the slow start.
+	// Viewers skip about that much video at a change of track, which would otherwise be a freeze.
+	slowStartLag   = 250 * time.Millisecond
+	maxLagDuration = 4 * time.Second
+)
 
 func isVideoSeries(series media.Series) bool {
 	return series == media.SeriesMain || series == media.SeriesLow
@@ -40,6 +46,18 @@ func (c *cursor) startSlowly(now, slowStartEnd media.Instant) {
 		c.video.mainHeldUntil = now.Add(lowRateWait)
 		time.AfterFunc(lowRateWait, c.markPending)
 	}
+}
+
+// isHeldBySlowStart reports whether next, which the cursor would otherwise send, must wait.
+func (c *cursor) isHeldBySlowStart(now media.Instant, next *entry) bool {
+	if c.video.mainHeldUntil == 0 || c.lastSent[media.SeriesMain] != 0 {
+		return false
+	}
+	if next.Sequence.Series() == media.SeriesMain {
+		return now < c.video.mainHeldUntil
+	}
+	return next.Track == media.TrackLowVideo && c.lastSent[media.SeriesLow] != 0 && now < c.video.slowStartEnd.Add(maxLagDuration) &&
+		c.stream.caches[media.SeriesLow].newestPicture.Sub(next.earliestCapture) < slowStartLag
 }
 
 // needsLowRate reports whether the viewer prefers the low rate whatever the capacity of its connection.

@@ -50,6 +50,7 @@ func (s *session) prepareSlowStart(now media.Instant) {
 		return
 	}
 	s.longLink.initialRoundTrip = min(roundTrip, protocol.MaxRoundTrip)
+	s.writer.window.isInSlowStart = true
 	for range initialPaddingCount {
 		s.writer.writePadding(now)
 	}
@@ -70,6 +71,7 @@ func (s *session) padSlowStart(now media.Instant) {
 		return
 	}
 	roundTripCount := float64(now.Sub(s.meter.startedAt)) / float64(link.initialRoundTrip)
+	w.isInSlowStart = roundTripCount <= maxPaddedRoundTrips
 	if roundTripCount < minPaddedRoundTrips || roundTripCount > maxPaddedRoundTrips || w.queueDelay(now) > targetQueueDelay {
 		link.paddedOffset, link.paddedAt = w.sentBytes, now
 		return

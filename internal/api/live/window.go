@@ -51,6 +51,8 @@ type window struct {
 	lastQueueDelay time.Duration
 	// wasIdle becomes the next request's followsIdle.
 	wasIdle bool
+	// isInSlowStart is set while TCP carries far less than size in a round trip.
+	isInSlowStart bool
 }
 
 func newWindow() window {
@@ -81,6 +83,9 @@ func (w *window) queueDelay(now media.Instant) time.Duration {
 // messageSize returns the largest message to send. A browser sees only whole messages, so on a
 // slow link they must be small, or it would take the wait for one as the silence of a dead node.
 func (w *window) messageSize() int {
+	if w.isInSlowStart {
+		return minWindowSize / messagesPerWindow
+	}
 	return int(min(w.size/messagesPerWindow, protocol.MaxMessageSize))
 }
 
