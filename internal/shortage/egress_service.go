@@ -19,8 +19,6 @@ import (
 const (
 	// idleEgressInterval replaces egress.Interval while the viewers cannot be the cause of a congestion.
 	idleEgressInterval = 250 * time.Millisecond
-	// maxEgressLateness is the lateness of an update that shows a pause of the process.
-	maxEgressLateness = 40 * time.Millisecond
 	// egressAlarmDelay is how long feeds must be reduced before IsReducingFeeds reports it.
 	egressAlarmDelay = 5 * time.Second
 )
@@ -29,7 +27,9 @@ const (
 type EgressConfig struct {
 	Mesh *mesh.Mesh
 	// GetViewerBytes returns the bytes sent so far to all viewers, and to those that MeasureDelivery covers.
-	GetViewerBytes  func() (total, measured int64)
+	GetViewerBytes func() (total, measured int64)
+	// GetPollDelay returns how long the event loop's work waits.
+	GetPollDelay    func() time.Duration
 	MeasureDelivery func(media.Instant) egress.Delivery
 	DivideBandwidth func(media.Instant, egress.Limit) egress.Division
 	Logger          *slog.Logger
@@ -81,17 +81,17 @@ func (s *EgressService) Run(ctx context.Context) error {
 			return nil
 		}
 		now := media.Now()
-		interval, updatedAt = s.updateLimit(now, now.Sub(updatedAt), now.Sub(sleptAt) > interval+maxEgressLateness), now
+		interval, updatedAt = s.updateLimit(now, now.Sub(updatedAt), max(now.Sub(sleptAt)-interval, s.config.GetPollDelay())), now
 	}
 }
 
 // updateLimit returns the time until its next call.
-func (s *EgressService) updateLimit(now media.Instant, elapsed time.Duration, wasPaused bool) time.Duration {
+func (s *EgressService) updateLimit(now media.Instant, elapsed, pollDelay time.Duration) time.Duration {
 	totalBytes, measuredBytes := s.config.GetViewerBytes()
 	sample := egress.Sample{
 		MeshRate:   s.meshRate.observeCount(s.config.Mesh.GetSentBytes(), elapsed),
 		ViewerRate: s.unmeasuredRate.observeCount(totalBytes-measuredBytes, elapsed),
-		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, WasPaused: wasPaused,
+		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, PollDelay: pollDelay,
 	}
 	wasLimiting := s.regulator.IsLimiting()
 	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.
@@ -134,6 +134,11 @@ func (s *EgressService) measureQueues(now media.Instant, sample *egress.Sample) 
 	}
 	sample.PeerDelay, sample.HasMeshBacklog = math.MaxInt64, true
 	for _, peer := range peers {
-		sample.PeerDelay, sample.HasMeshBacklog = min(sample.PeerDelay, peer.Delay), sample.HasMeshBacklog && peer.HasBacklog
+		if peer.PollDelay < egress.BusyPollDelay {
+			peer.PollDelay = 0
+		} else {
+			peer.HasBacklog = false
+		}
+		sample.PeerDelay, sample.HasMeshBacklog = min(sample.PeerDelay, peer.Delay-peer.PollDelay), sample.HasMeshBacklog && peer.HasBacklog
 	}
 }

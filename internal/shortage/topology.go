@@ -25,7 +25,7 @@ func (s *Service) buildTopology(nodes []control.NodeInfo) controller.Topology {
 	topology.PortDelay = s.config.Mesh.GetPortDelay()
 	if len(topology.Sites) > 0 {
 		for node, congestion := range s.config.Mesh.MeasureCongestion() {
-			topology.Congestion[controller.NodeID(node)] = controller.Congestion(congestion)
+			topology.Congestion[controller.NodeID(node)] = controller.Congestion{Delay: congestion.Delay, HasBacklog: congestion.HasBacklog}
 		}
 	}
 	return topology

@@ -24,6 +24,8 @@ type Congestion struct {
 	Delay time.Duration
 	// HasBacklog is set while video waits far longer than that round trip. A longer route alone does not cause that.
 	HasBacklog bool
+	// PollDelay is the peer's Heartbeat.PollDelay.
+	PollDelay time.Duration
 }
 
 // MeasureCongestion returns an entry for each node of this subcluster that has recently completed a round trip.
@@ -34,6 +36,7 @@ func (m *Mesh) MeasureCongestion() map[NodeID]Congestion {
 		if d := &p.detector; p.role.isLocal && d.hasRecentRoundTrip() {
 			congestion[node] = Congestion{
 				Delay: d.getQueueDelays().latest, HasBacklog: time.Duration(p.laneDelay.Load()) > d.roundTrip+slowMargin,
+				PollDelay: d.latest.PollDelay,
 			}
 		}
 		p.mutex.Unlock()

@@ -1,7 +1,7 @@
 // Package egress finds out when viewers fill a node's outgoing bandwidth, and how much of it they may use.
 //
 // Regulator is a state machine: it does no I/O, takes the time as a parameter and is not safe for concurrent use. It needs
-// only its own node's measurements. The package imports media. docs/shortage.md describes the mechanism.
+// only its own node's measurements. The package imports media. docs/crowds.md describes the mechanism.
 package egress
 
 import (
@@ -29,15 +29,19 @@ const (
 	confirmationDuration = 5 * time.Second
 	// minLimitDuration keeps a limit that only smooths the keyframes of a crowd.
 	minLimitDuration = 10 * time.Second
-	// The capacity doubles in growthPeriod without a queue. Any sign of one suspends that for growthPause, which exceeds a usual GOP.
-	growthPeriod = 16 * time.Second
-	growthPause  = 2500 * time.Millisecond
+	// The capacity doubles in growthPeriod without a queue, or in urgentGrowthPeriod while the low rates do not fit. Any sign of a queue
+	// suspends that for growthPause, which exceeds a usual GOP.
+	growthPeriod       = 16 * time.Second
+	urgentGrowthPeriod = 5 * time.Second
+	growthPause        = 2500 * time.Millisecond
+	// returnDuration is the time in which the capacity also returns to the known one. Cuts during a stall of the network end far below it.
+	returnDuration = 3 * time.Second
 	// noEffectDuration of cuts that do not end a delay shows that it has another cause. It is then ignored for a time that doubles.
 	noEffectDuration  = 3 * time.Second
 	minIgnoreDuration = 10 * time.Second
 	maxIgnoreDuration = 160 * time.Second
-	// Below minLossLoad of the capacity at the first cut, loss comes from bursts that a lower mean rate would not end.
-	minLossLoad = 0.7
+	// Below minLoad of the known capacity, loss and brief delays come from bursts that a lower mean rate would not end.
+	minLoad = 0.7
 	// peakSampleCount is the number of samples whose highest throughput is taken for the capacity.
 	peakSampleCount = int(500 * time.Millisecond / Interval)
 )
@@ -59,16 +63,18 @@ type Regulator struct {
 	sampleCount int
 
 	// capacity is in bytes per second, for viewers and mesh together. It is zero without a limit.
-	capacity      float64
-	firstCapacity float64
+	capacity float64
+	// knownCapacity is the throughput at the first cut. It follows the capacities at which the congestion returns.
+	knownCapacity float64
 	// cutCapacity is its value after the last cut, and previousCapacity before the first cut of the current congestion.
 	cutCapacity, previousCapacity float64
 	cutAt, delayedAt              media.Instant
 	isConfirmed                   bool
 	// congestedAt is the first cut of the current congestion, or zero.
 	congestedAt media.Instant
-	// grownDuration is the time without a queue since the last cut, up to updatedAt.
+	// grownDuration is the time without a queue since the last cut, up to updatedAt, and growth the same in growth periods.
 	grownDuration          time.Duration
+	growth                 float64
 	updatedAt, burstsUntil media.Instant
 
 	ignoreUntil    media.Instant
@@ -87,12 +93,13 @@ func (r *Regulator) HasViewerQueue() bool {
 func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	r.throughputs[r.sampleCount%peakSampleCount] = sample.ViewerRate + sample.MeshRate
 	r.sampleCount++
-	if r.IsLimiting() && slices.Max(r.throughputs[:]) < minLossLoad*r.firstCapacity {
+	isLoaded := !r.IsLimiting() || slices.Max(r.throughputs[:]) >= minLoad*r.knownCapacity
+	if !isLoaded {
 		sample.PeerLoss = 0
 	}
 	isDelayed, isCongested := r.signal.classifySample(now, &sample)
 	switch {
-	case now < r.ignoreUntil || !isDelayed:
+	case now < r.ignoreUntil || !isDelayed || !isLoaded && !isCongested:
 		r.congestedAt = 0
 		r.raiseCapacity(now, &sample)
 	case r.congestedAt != 0 && now.Sub(r.congestedAt) > noEffectDuration:
@@ -103,7 +110,7 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 			r.cutCapacityToThroughput(now)
 		}
 	}
-	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && (isDelayed || sample.PeerDelay > delayThreshold/2) && !sample.WasPaused {
+	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && (isDelayed || r.signal.getPortDelay(sample.PeerDelay) > delayThreshold/2) {
 		r.burstsUntil = now.Add(minLimitDuration)
 	}
 	if !r.IsLimiting() {
@@ -125,14 +132,17 @@ func (r *Regulator) cutCapacityToThroughput(now media.Instant) {
 	r.isConfirmed = r.IsLimiting() && (r.isConfirmed || now.Sub(r.cutAt) < confirmationDuration)
 	switch {
 	case !r.IsLimiting():
-		r.congestedAt, r.previousCapacity, r.firstCapacity = now, 0, capacity
+		r.congestedAt, r.previousCapacity, r.knownCapacity = now, 0, capacity
 	case r.congestedAt == 0:
 		// The acks do not yet cover the congestion, and the port has just carried about the capacity.
 		r.congestedAt, r.previousCapacity, capacity = now, r.capacity, cutRatio*r.capacity
+		if r.grownDuration > 0 {
+			r.knownCapacity = (r.knownCapacity + capacity) / 2
+		}
 	default:
 		capacity = min(capacity, cutRatio*r.capacity)
 	}
-	r.capacity, r.cutCapacity, r.cutAt, r.grownDuration = capacity, capacity, now, 0
+	r.capacity, r.cutCapacity, r.cutAt, r.grownDuration, r.growth = capacity, capacity, now, 0, 0
 }
 
 func (r *Regulator) undoCuts(now media.Instant) {
@@ -149,11 +159,15 @@ func (r *Regulator) raiseCapacity(now media.Instant, sample *Sample) {
 	if !r.IsLimiting() {
 		return
 	}
-	if now.Sub(r.delayedAt) > growthPause {
-		r.grownDuration += now.Sub(r.updatedAt)
+	if elapsed := now.Sub(r.updatedAt); now.Sub(r.delayedAt) > growthPause {
+		period := growthPeriod
+		if sample.LowRateDemand > lowRateRatio*r.getPace(sample.MeshRate) {
+			period = urgentGrowthPeriod
+		}
+		r.grownDuration, r.growth = r.grownDuration+elapsed, r.growth+float64(elapsed)/float64(period)
 	}
-	progress := float64(r.grownDuration) / float64(growthPeriod)
-	r.capacity = r.cutCapacity * (1 + progress*progress*progress)
+	returned := max(cutRatio*r.knownCapacity-r.cutCapacity, 0) * min(float64(r.grownDuration)/float64(returnDuration), 1)
+	r.capacity = (r.cutCapacity + returned) * (1 + r.growth*r.growth*r.growth)
 	if now.Sub(r.cutAt) > minLimitDuration && r.getPace(sample.MeshRate) > 2*sample.Demand {
 		r.capacity = 0
 	}

@@ -115,8 +115,14 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 		},
 		"the process pauses": func(s *egress.Sample) {
 			if stepCount++; stepCount%40 < 6 {
-				s.WasPaused, s.PeerDelay, s.ViewerDelay = stepCount%40 == 0, delay, delay
+				s.PeerDelay, s.ViewerDelay = delay, delay
 			}
+			if stepCount%40 == 0 {
+				s.PollDelay = delay
+			}
+		},
+		"the node lacks CPU": func(s *egress.Sample) {
+			s.PollDelay, s.PeerDelay, s.ViewerDelay, s.HasMeshBacklog = 30*time.Millisecond, 80*time.Millisecond, delay, true
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -147,4 +153,25 @@ func TestSingleDisturbanceRefusesNoViewer(t *testing.T) {
 	assert.False(t, p.run(15*time.Second).refusesViewers)
 	assert.Equal(t, p.demand, p.run(time.Minute).minViewerRate)
 	assert.Zero(t, p.limit)
+}
+
+func TestBusyNodeStillFindsItsFullPort(t *testing.T) {
+	p := newPort()
+	p.editSample = func(s *egress.Sample) { s.PollDelay = 25 * time.Millisecond }
+	p.run(time.Second)
+	assert.Less(t, p.run(time.Minute).congestedShare, 0.1)
+}
+
+func TestCapacityReturnsSoonAfterAStallOfTheNetwork(t *testing.T) {
+	p := newPort()
+	p.run(5 * time.Second)
+	before := p.limit.Pace
+	p.editSample = func(s *egress.Sample) {
+		s.PeerDelay, s.ViewerDelay, s.ViewerRate, s.MeshRate = time.Second, time.Second, s.ViewerRate/4, s.MeshRate/8
+	}
+	p.run(1500 * time.Millisecond)
+	assert.Less(t, p.limit.Pace, before/2)
+	p.editSample = nil
+	p.run(6 * time.Second)
+	assert.Greater(t, p.limit.Pace, 0.75*before)
 }

@@ -6,6 +6,9 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+// BusyPollDelay is the wait for a CPU from which a node's own work delays acks and lanes by unknown times.
+const BusyPollDelay = 20 * time.Millisecond
+
 const (
 	// delayThreshold is the queueing delay that counts as a sign of congestion.
 	delayThreshold = 40 * time.Millisecond
@@ -19,8 +22,8 @@ const (
 	// That covers three of their acks, so it excludes the burst of one keyframe.
 	minViewerCount     = 16
 	viewerSignDuration = 750 * time.Millisecond
-	// pauseDuration is how long after a pause of this process its round trips are void.
-	pauseDuration = 300 * time.Millisecond
+	// pollDelayLifetime is how long a Sample.PollDelay counts. Acks can be that old.
+	pollDelayLifetime = time.Second
 )
 
 // Delivery is what the acks of a node's viewers show.
@@ -41,7 +44,7 @@ type Sample struct {
 	// ViewerDelay is the queueing delay that nine in ten of ViewerCount connections have at least.
 	ViewerDelay time.Duration
 	ViewerCount int
-	// PeerDelay is the least queueing delay of a round trip with another node.
+	// PeerDelay is the least queueing delay of a round trip with another node, without that node's wait for a CPU.
 	PeerDelay time.Duration
 	// PeerLoss is the least share of recent segments to another node that were retransmissions. A short queue drops, and hardly delays.
 	PeerLoss float64
@@ -50,28 +53,39 @@ type Sample struct {
 	// HasMeshBacklog is set while video waits on the way to every peer. A fair queue delays no heartbeat and no small flow, so its
 	// congestion shows only here.
 	HasMeshBacklog bool
-	// WasPaused is set if this process has not run for a part of the interval.
-	WasPaused bool
+	// PollDelay is how long this process's work has waited for a CPU, or for the end of a pause.
+	PollDelay time.Duration
 }
 
 // signal tells a standing queue from a burst. Each instant is the start of a sign that lasts, or zero.
 type signal struct {
 	meshSince, viewersSince media.Instant
-	voidUntil               media.Instant
+	// pollDelay is the highest recent Sample.PollDelay, which is from pollDelayAt.
+	pollDelay   time.Duration
+	pollDelayAt media.Instant
 }
 
 // classifySample reports whether sample has any sign of a queue, and whether one has lasted.
 func (s *signal) classifySample(now media.Instant, sample *Sample) (isDelayed, isCongested bool) {
-	if sample.WasPaused {
-		s.voidUntil = now.Add(pauseDuration)
+	if sample.PollDelay >= s.pollDelay || now.Sub(s.pollDelayAt) > pollDelayLifetime {
+		s.pollDelay, s.pollDelayAt = sample.PollDelay, now
 	}
 	// The round trip with a peer includes the peer's queue. The viewers show whether some of it is this node's. A queue that
 	// overflows is a sign however short it is.
-	isValid := now >= s.voidUntil
-	delaysPeers := sample.ViewerDelay > minDelay && (sample.PeerDelay > delayThreshold || sample.PeerDelay > minDelay && sample.HasRecentLoss)
-	meshDuration := trackSign(now, &s.meshSince, isValid && (sample.HasMeshBacklog || sample.PeerLoss > lossThreshold || delaysPeers))
-	viewerDuration := trackSign(now, &s.viewersSince, isValid && sample.ViewerDelay > delayThreshold && sample.ViewerCount >= minViewerCount)
+	peerDelay := s.getPortDelay(sample.PeerDelay)
+	delaysPeers := s.getPortDelay(sample.ViewerDelay) > minDelay && (peerDelay > delayThreshold || peerDelay > minDelay && sample.HasRecentLoss)
+	isBusy := s.pollDelay >= BusyPollDelay
+	meshDuration := trackSign(now, &s.meshSince, delaysPeers || sample.PeerLoss > lossThreshold || sample.HasMeshBacklog && !isBusy)
+	viewerDuration := trackSign(now, &s.viewersSince, sample.ViewerDelay > delayThreshold && sample.ViewerCount >= minViewerCount && !isBusy)
 	return s.meshSince != 0 || s.viewersSince != 0, meshDuration >= meshSignDuration || viewerDuration >= viewerSignDuration
+}
+
+// getPortDelay removes from the delay of a round trip what a busy process may add to its sending and to its receiving.
+func (s *signal) getPortDelay(delay time.Duration) time.Duration {
+	if s.pollDelay < BusyPollDelay {
+		return delay
+	}
+	return delay - 2*s.pollDelay
 }
 
 // trackSign returns for how long a sign has been present.
