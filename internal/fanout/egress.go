@@ -71,9 +71,10 @@ func (r *rankCounter) takeRank(c *cursor) int {
 // DivideBandwidth sets the pace of all viewers and the level of each feed, until its next call. Every feed gets its low rate before any
 // gets the full rate. At each level cameras with an alert come first, and then the first viewer of every camera, the second of
 // every camera, and so on, and guests last. The latest viewers of the largest crowd are therefore the first to drop.
+// Calls must not overlap.
 func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division egress.Division) {
 	h.pacer.bytesPerSecond.Store(int64(limit.Pace))
-	claims := h.listClaims(now)
+	claims := h.appendClaims(h.claims, now)
 	if limit.Pace > 0 {
 		var load float64
 		for index := range claims {
@@ -93,6 +94,7 @@ func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division e
 		c := &claims[index]
 		c.cursor.setLevel(now, c.level, limit.Pace > 0 && isPaced(c.rank, c.level))
 		division.Demand += c.rates[egress.LevelFull]
+		division.Load += c.rates[c.level]
 		division.LowRateDemand += c.rates[egress.LevelLowRate]
 		if c.level == egress.LevelLowRate && c.rates[egress.LevelLowRate] >= c.rates[egress.LevelFull] {
 			division.FeedCounts[egress.LevelFull]++
@@ -100,6 +102,8 @@ func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division e
 			division.FeedCounts[c.level]++
 		}
 	}
+	clear(claims)
+	h.claims = claims[:0]
 	return division
 }
 
@@ -123,8 +127,8 @@ func raiseClaims(now media.Instant, claims []claim, level egress.Level, load, bu
 	return load, math.MaxInt
 }
 
-// listClaims returns the claims of all cursors, by priority.
-func (h *Hub) listClaims(now media.Instant) (claims []claim) {
+// appendClaims returns the claims of all cursors, by priority, in the empty slice claims.
+func (h *Hub) appendClaims(claims []claim, now media.Instant) []claim {
 	for _, s := range h.listStreams() {
 		if s.loadDemand() == 0 {
 			continue
@@ -138,7 +142,10 @@ func (h *Hub) listClaims(now media.Instant) (claims []claim) {
 		s.mutex.Unlock()
 	}
 	slices.SortFunc(claims, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.cursor.openedAt, b.cursor.openedAt), cmp.Compare(a.cursor.stream.camera, b.cursor.stream.camera))
+		if a.order != b.order {
+			return cmp.Compare(a.order, b.order)
+		}
+		return cmp.Or(cmp.Compare(a.cursor.openedAt, b.cursor.openedAt), cmp.Compare(a.cursor.stream.camera, b.cursor.stream.camera))
 	})
 	return claims
 }

@@ -1,12 +1,15 @@
 package fanout_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fanout/fanouttest"
 	"example.com/fieldcam/internal/media"
@@ -88,4 +91,21 @@ func TestReturnToTheMainVideoSendsNoEarlierGOP(t *testing.T) {
 		c.PublishFrames(camera, 1, 1, 60, 61)
 		requireFrames(t, viewer, 60, 60, 61)
 	})
+}
+
+func BenchmarkDivideBandwidth(b *testing.B) {
+	for _, feedCount := range []int{100, 10_000} {
+		b.Run(fmt.Sprint(feedCount, " feeds"), func(b *testing.B) {
+			hub, err := fanout.New(fanout.Config{Mesh: meshtest.New(b, 1).Meshes[0], CacheBytes: cacheBytes})
+			require.NoError(b, err)
+			for index := range feedCount {
+				published := media.CameraID(1 + index%2*(index%100))
+				hub.Publish(1, fanouttest.NewDelivery(published, 0))
+				hub.NewViewer(func() {}).AddSubscription(media.Now(), 1, fanout.Subscription{Camera: published})
+			}
+			for b.Loop() {
+				hub.DivideBandwidth(media.Now(), egress.Limit{Pace: 1e7, FullRateBudget: 8e6, LowRateBudget: 9e6})
+			}
+		})
+	}
 }

@@ -71,6 +71,8 @@ type Hub struct {
 	gopReads  chan gopRead
 	// cutoffs is nil while the viewers' bandwidth has no limit.
 	cutoffs atomic.Pointer[cutoffs]
+	// claims is the buffer of DivideBandwidth.
+	claims []claim
 
 	// alertMutex is locked before a stream's mutex.
 	alertMutex sync.Mutex

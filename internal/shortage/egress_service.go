@@ -91,7 +91,8 @@ func (s *EgressService) updateLimit(now media.Instant, elapsed, pollDelay time.D
 	sample := egress.Sample{
 		MeshRate:   s.meshRate.observeCount(s.config.Mesh.GetSentBytes(), elapsed),
 		ViewerRate: s.unmeasuredRate.observeCount(totalBytes-measuredBytes, elapsed),
-		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, PollDelay: pollDelay,
+		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, Load: s.division.Load,
+		PollDelay: pollDelay,
 	}
 	wasLimiting := s.regulator.IsLimiting()
 	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.

@@ -22,8 +22,8 @@ func (l Level) String() string {
 
 // Division describes how a Limit was divided among a node's feeds.
 type Division struct {
-	// Demand is the bytes per second of all feeds at LevelFull, and LowRateDemand at LevelLowRate.
-	Demand, LowRateDemand float64
+	// Demand is the bytes per second of all feeds at LevelFull, LowRateDemand at LevelLowRate, and Load at their levels.
+	Demand, LowRateDemand, Load float64
 	// FeedCounts is by Level. A feed that loses nothing at LevelLowRate counts as LevelFull.
 	FeedCounts [LevelCount]int
 }

@@ -19,6 +19,8 @@ const (
 	// cutInterval lets one cut show in the viewers' acks before the next. Each leaves at most cutRatio of a known capacity.
 	cutInterval = 400 * time.Millisecond
 	cutRatio    = 0.87
+	// maxCutCount limits the cuts of one congestion while the port carries the load, as when a download keeps its queue full.
+	maxCutCount = 3
 	// paceRatio of the capacity is used at most, and viewers get at least minViewerShare of that.
 	paceRatio      = 0.85
 	minViewerShare = 0.5
@@ -70,8 +72,9 @@ type Regulator struct {
 	cutCapacity, previousCapacity float64
 	cutAt, delayedAt              media.Instant
 	isConfirmed                   bool
-	// congestedAt is the first cut of the current congestion, or zero.
+	// congestedAt is the first of the cutCount cuts of the current congestion, or zero.
 	congestedAt media.Instant
+	cutCount    int
 	// grownDuration is the time without a queue since the last cut, up to updatedAt, and growth the same in growth periods.
 	grownDuration          time.Duration
 	growth                 float64
@@ -100,14 +103,14 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	isDelayed, isCongested := r.signal.classifySample(now, &sample)
 	switch {
 	case now < r.ignoreUntil || !isDelayed || !isLoaded && !isCongested:
-		r.congestedAt = 0
+		r.congestedAt, r.cutCount = 0, 0
 		r.raiseCapacity(now, &sample)
 	case r.congestedAt != 0 && now.Sub(r.congestedAt) > noEffectDuration:
 		r.undoCuts(now)
 	default:
 		// While the mesh takes more than the viewers, the limits of unwatched cameras come first.
 		if r.delayedAt = now; isCongested && sample.ViewerRate > sample.MeshRate && now.Sub(r.cutAt) >= cutInterval {
-			r.cutCapacityToThroughput(now)
+			r.cutCapacityToThroughput(now, sample.Load+sample.MeshRate)
 		}
 	}
 	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && (isDelayed || r.signal.getPortDelay(sample.PeerDelay) > delayThreshold/2) {
@@ -127,7 +130,7 @@ func (r *Regulator) getPace(meshRate float64) float64 {
 	return max(paceRatio*r.capacity-meshRate, minViewerShare*paceRatio*r.capacity)
 }
 
-func (r *Regulator) cutCapacityToThroughput(now media.Instant) {
+func (r *Regulator) cutCapacityToThroughput(now media.Instant, load float64) {
 	capacity := slices.Max(r.throughputs[:])
 	r.isConfirmed = r.IsLimiting() && (r.isConfirmed || now.Sub(r.cutAt) < confirmationDuration)
 	switch {
@@ -139,9 +142,14 @@ func (r *Regulator) cutCapacityToThroughput(now media.Instant) {
 		if r.grownDuration > 0 {
 			r.knownCapacity = (r.knownCapacity + capacity) / 2
 		}
-	default:
+	case capacity < cutRatio*load:
 		capacity = min(capacity, cutRatio*r.capacity)
+	case r.cutCount < maxCutCount:
+		capacity = cutRatio * r.capacity
+	default:
+		return
 	}
+	r.cutCount++
 	r.capacity, r.cutCapacity, r.cutAt, r.grownDuration, r.growth = capacity, capacity, now, 0, 0
 }
 

@@ -51,7 +51,8 @@ func (p *port) run(duration time.Duration) result {
 		}
 		load := (viewerRate + p.meshRate) / p.capacity
 		p.queue = min(max(p.queue+time.Duration((load-1)*float64(egress.Interval)), 0), p.queueLimit)
-		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand / 5, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
+		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand / 5, Load: viewerRate,
+			ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
 		if p.queue > 0 {
 			sample.ViewerRate, sample.MeshRate = viewerRate/load, p.meshRate/load
 		}
@@ -137,7 +138,7 @@ func TestDelayThatCutsDoNotEndIsTolerated(t *testing.T) {
 	p := newPort()
 	p.capacity = 1000 * megabit
 	p.editSample = func(s *egress.Sample) { s.PeerDelay, s.ViewerDelay = 100*time.Millisecond, 100*time.Millisecond }
-	p.run(3500 * time.Millisecond)
+	assert.Greater(t, p.run(3500*time.Millisecond).minViewerRate, 0.4*p.demand)
 	assert.Zero(t, p.limit)
 	assert.False(t, p.regulator.HasViewerQueue(), "the peers may find the node degraded")
 	assert.Greater(t, p.run(10*time.Minute).meanViewerRate, 0.97*p.demand)

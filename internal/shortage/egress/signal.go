@@ -39,8 +39,8 @@ type Delivery struct {
 type Sample struct {
 	// ViewerRate is what the viewers receive, and MeshRate what goes to other nodes.
 	ViewerRate, MeshRate float64
-	// Demand and LowRateDemand are from the last Division.
-	Demand, LowRateDemand float64
+	// These are from the last Division.
+	Demand, LowRateDemand, Load float64
 	// ViewerDelay is the queueing delay that nine in ten of ViewerCount connections have at least.
 	ViewerDelay time.Duration
 	ViewerCount int
