@@ -2,7 +2,8 @@ package mesh
 
 import "golang.org/x/sys/unix"
 
-// SegmentCounts are TCP's counts of the data segments on the current connections to one peer.
+// SegmentCounts are TCP's counts of the data segments on the current connections to one peer. Retransmitted leaves out
+// those that the peer has reported as duplicates: TCP sends them when a busy peer acknowledges late.
 type SegmentCounts struct{ Sent, Retransmitted uint32 }
 
 // CountSegments returns an entry for each node of this subcluster. It makes a system call for each lane.
@@ -27,7 +28,7 @@ func (w *laneWriter) countSegments() (counts SegmentCounts) {
 	_ = w.socket.CallWithDescriptor(func(descriptor int) error {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			counts = SegmentCounts{info.Data_segs_out, info.Total_retrans}
+			counts = SegmentCounts{info.Data_segs_out, info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)}
 		}
 		return err
 	})

@@ -123,7 +123,7 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 			}
 		},
 		"the node lacks CPU": func(s *egress.Sample) {
-			s.PollDelay, s.PeerDelay, s.ViewerDelay, s.HasMeshBacklog = 30*time.Millisecond, 80*time.Millisecond, delay, true
+			s.PollDelay, s.PeerDelay, s.ViewerDelay, s.HasMeshBacklog, s.PeerLoss = 30*time.Millisecond, 80*time.Millisecond, delay, true, 0.05
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

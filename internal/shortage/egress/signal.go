@@ -75,7 +75,7 @@ func (s *signal) classifySample(now media.Instant, sample *Sample) (isDelayed, i
 	peerDelay := s.getPortDelay(sample.PeerDelay)
 	delaysPeers := s.getPortDelay(sample.ViewerDelay) > minDelay && (peerDelay > delayThreshold || peerDelay > minDelay && sample.HasRecentLoss)
 	isBusy := s.pollDelay >= BusyPollDelay
-	meshDuration := trackSign(now, &s.meshSince, delaysPeers || sample.PeerLoss > lossThreshold || sample.HasMeshBacklog && !isBusy)
+	meshDuration := trackSign(now, &s.meshSince, delaysPeers || (sample.PeerLoss > lossThreshold || sample.HasMeshBacklog) && !isBusy)
 	viewerDuration := trackSign(now, &s.viewersSince, sample.ViewerDelay > delayThreshold && sample.ViewerCount >= minViewerCount && !isBusy)
 	return s.meshSince != 0 || s.viewersSince != 0, meshDuration >= meshSignDuration || viewerDuration >= viewerSignDuration
 }
