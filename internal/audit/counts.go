@@ -53,7 +53,8 @@ func (d *database) dropAllIf(mayDrop func(index.Cursors) bool) (isDropped bool, 
 		d.openCount.Add(1)
 		writes := db.NewBatch()
 		defer writes.Close()
-		err := errors.Join(writes.DeleteRange(nil, []byte{keyVersion}, nil), writes.DeleteRange([]byte{keyVersion + 1}, []byte{0xff}, nil),
+		// Pebble takes a range with an empty start for an invalid one, and a build with its invariant checks then panics.
+		err := errors.Join(writes.DeleteRange([]byte{0}, []byte{keyVersion}, nil), writes.DeleteRange([]byte{keyVersion + 1}, []byte{0xff}, nil),
 			writes.Commit(pebble.NoSync))
 		d.countMutex.Lock()
 		defer d.countMutex.Unlock()
