@@ -135,9 +135,10 @@ func TestRefusedViewerMovesToANodeWithRoom(t *testing.T) {
 		f.HasViewerQueue[3].Store(true)
 		crowdViewer := f.newViewer(lanKbps, furtherTracks...)
 		crowdViewer.openScreens(1, 10)
-		f.limitBandwidth(5*lowByteRate, 5*time.Second)
+		time.Sleep(3 * time.Second)
+		f.limitBandwidth(7*lowByteRate, 5*time.Second)
 		late := f.newViewer(lanKbps, furtherTracks...).openScreen(1)
-		f.limitBandwidth(5*lowByteRate, time.Second)
+		f.limitBandwidth(7*lowByteRate, time.Second)
 		assert.Equal(t, client.MarkLive, late.Mark())
 		assert.Equal(t, 1, f.handlers[2].CountFeeds())
 		assert.EqualValues(t, 1, crowdViewer.connectCount.Load())
@@ -182,5 +183,22 @@ func TestDeliveryShowsOnlyAQueueThatNearlyAllViewersShare(t *testing.T) {
 		assert.Greater(t, delivery.Delay, 100*time.Millisecond)
 		assert.InEpsilon(t, 3*800e3/8, delivery.BytesPerSecond, 0.15)
 		assert.Equal(t, 3, delivery.ConnectionCount)
+	})
+}
+
+func TestViewersThatJoinBehindAQueueDoNotHideIt(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const queueDelay = 150 * time.Millisecond
+		f.startCamera(1)
+		earlier := f.newViewer(lanKbps)
+		earlier.openFeed(1)
+		time.Sleep(5 * time.Second)
+		earlier.link.delay.Store(int64(queueDelay))
+		later := f.newViewer(lanKbps)
+		later.link.delay.Store(int64(queueDelay))
+		later.openFeed(1)
+		time.Sleep(time.Second)
+		require.Equal(t, 2, f.handlers[1].CountFeeds())
+		assert.Greater(t, f.handlers[1].MeasureDelivery(media.Now()).Delay, queueDelay/2)
 	})
 }

@@ -9,16 +9,25 @@ import (
 	"example.com/fieldcam/internal/shortage/egress"
 )
 
-// MeasureDelivery describes the connections that have feeds.
+// settlingDuration is the age below which a connection's shortest round trip may include a queue that was there when it opened.
+const settlingDuration = 3 * time.Second
+
+// MeasureDelivery describes the connections that have feeds. The delay is that of the settled ones, if there are any.
 func (h *Handler) MeasureDelivery(now media.Instant) (delivery egress.Delivery) {
-	var delays []time.Duration
+	var delays, settledDelays []time.Duration
 	for _, s := range h.listSessions() {
 		s.mutex.Lock()
 		if w := &s.writer.window; len(s.feeds) > 0 && w.lastAckAt != 0 {
 			delays = append(delays, max(w.lastQueueDelay, w.queueDelay(now)))
+			if now.Sub(s.meter.startedAt) >= settlingDuration {
+				settledDelays = append(settledDelays, delays[len(delays)-1])
+			}
 			delivery.BytesPerSecond += w.getReadRate(now)
 		}
 		s.mutex.Unlock()
+	}
+	if len(settledDelays) > 0 {
+		delays = settledDelays
 	}
 	if delivery.ConnectionCount = len(delays); len(delays) > 0 {
 		slices.Sort(delays)

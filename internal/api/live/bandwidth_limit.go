@@ -10,8 +10,8 @@ import (
 	"example.com/fieldcam/internal/shortage/egress"
 )
 
-// refusalRedirectInterval is the time between the redirects of a viewer whose feeds are all refused.
-const refusalRedirectInterval = 5 * time.Second
+// limitRedirectInterval is the time between the redirects of a viewer whose feeds all have a bandwidth limit.
+const limitRedirectInterval = 5 * time.Second
 
 // getBandwidthLimit returns protocol.Notice.BandwidthLimit. The viewer sees the low rate by itself.
 func getBandwidthLimit(level egress.Level) string {
@@ -25,18 +25,18 @@ func getBandwidthLimit(level egress.Level) string {
 	}
 }
 
-// redirectRefusedViewer names a node with spare bandwidth to a viewer that gets no feed from this one. Without such a node the
+// redirectLimitedViewer names a node with spare bandwidth to a viewer that gets no moving picture from this one. Without such a node the
 // viewer stays, and keeps its turn.
-func (s *session) redirectRefusedViewer(now media.Instant) {
-	if len(s.feeds) == 0 || now < s.nextRefusalRedirectAt {
+func (s *session) redirectLimitedViewer(now media.Instant) {
+	if len(s.feeds) == 0 || now < s.nextLimitRedirectAt {
 		return
 	}
 	for _, f := range s.feeds {
-		if f.state.bandwidthLimit != protocol.BandwidthRefused {
+		if f.state.bandwidthLimit == "" {
 			return
 		}
 	}
-	s.nextRefusalRedirectAt = now.Add(refusalRedirectInterval)
+	s.nextLimitRedirectAt = now.Add(limitRedirectInterval)
 	config := &s.handler.config
 	var addresses []string
 	states := config.Mesh.ListNodeStates()
