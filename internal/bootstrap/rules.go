@@ -12,6 +12,7 @@ import (
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/upload"
+	"example.com/fieldcam/internal/webhook"
 )
 
 // RestoreRules has the prefix of each control.Schema, except those of packages cluster and restore. No rule may revive a credential,
@@ -44,7 +45,7 @@ var RestoreRules = restore.Rules{GuardOps: []control.Op{retention.LastHoldSchema
 	"upload/cameras/":      {Merge: control.ListDifferences(upload.CameraKeyPrefix, "The upload policy of the camera with the ID %s")},
 	"upload/groups/":       {Merge: control.ListDifferences(upload.GroupKeyPrefix, "The upload policy of group %q")},
 	"upload/requests/":     {Merge: control.MergeUnion},
-	"webhooks/":            {Merge: control.MergeGrants("webhooks/", "Webhook %q"), MergesQuarantined: true},
+	"webhooks/":            {Merge: webhook.MergeEndpoints, MergesQuarantined: true},
 }}
 
 // dropEntry is the restore.Rule.Advance of a credential that no restore may revive, even if no data directory survives.
