@@ -111,3 +111,45 @@ func measureTalkDelay(b *testing.B, scenarioPath string) {
 	b.ReportMetric(100*float64(len(delays))*float64(talktest.PacketDuration.Milliseconds())/float64(spokenMs), "played-%")
 	b.ReportMetric(100*float64(confirmedMs)/float64(spokenMs), "confirmed-%")
 }
+
+// BenchmarkTalkThroughTakeover reports the speech that a real agent does not play, and its largest age, when the owner fails.
+func BenchmarkTalkThroughTakeover(b *testing.B) {
+	for _, fault := range []string{"kill", "pause"} {
+		for _, state := range []string{"watched", "unwatched", "idle"} {
+			b.Run(fault+"/"+state, func(b *testing.B) { measureTalkThroughTakeover(b, fault, state) })
+		}
+	}
+}
+
+func measureTalkThroughTakeover(b *testing.B, fault, state string) {
+	cluster := clustertest.Start(b, localcluster.Options{})
+	c := addCamera(b, newClient(b, cluster))
+	c.startAgent("--source", generateClip(b, "baseline"), "--loop")
+	c.waitUntilConnected()
+	detail, err := c.api.GetCamera(b.Context(), c.id)
+	require.NoError(b, err)
+	config := cluster.ClientConfig()
+	config.Addresses = slices.Delete(config.Addresses, detail.OwnerNode-1, detail.OwnerNode)
+	api, err := client.New(config)
+	require.NoError(b, err)
+	defer api.Close()
+	switch state {
+	case "watched":
+		viewer := api.NewViewer(client.ViewerConfig{})
+		defer viewer.Close()
+		viewer.Subscribe(c.id, func(*client.LiveFrame) {})
+	case "idle":
+		require.NoError(b, api.SetCameraUpload(b.Context(), c.id, client.UploadSettings{Policy: client.UploadOnDemand}))
+	}
+	time.Sleep(4 * time.Second)
+	listener, speaker := c.startListener(), talktest.StartSpeaker(b, api, c.id)
+	speaker.WaitUntilPlayed(1300 * time.Millisecond)
+	require.NoError(b, map[string]func(int) error{"kill": cluster.Kill, "pause": cluster.Pause}[fault](detail.OwnerNode-1))
+	speaker.WaitUntilPlayed(3 * time.Second)
+	status, maxAgeMs := speaker.ReleaseKey(), int64(0)
+	for _, line := range listener.ListLines() {
+		maxAgeMs = max(maxAgeMs, line.AgeMs)
+	}
+	b.ReportMetric(float64(status.SpokenMs-status.PlayedMs), "lost-ms")
+	b.ReportMetric(float64(maxAgeMs), "max-age-ms")
+}

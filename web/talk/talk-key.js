@@ -104,7 +104,7 @@ export class TalkKey {
       await endCapture();
       socket?.end();
     }
-    if (!socket) throw new Error("Nothing was sent. Hold the key while you speak.");
+    if (!socket) throw new Error("Nothing was sent. Hold the key while you speak, or check that this computer's sound works.");
   }
 
   /**
