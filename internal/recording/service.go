@@ -98,6 +98,7 @@ type Service struct {
 	// startingReplays counts the replays that have not yet read their first frames.
 	startingReplays             atomic.Int64
 	replayedBytes, holderErrors prometheus.Counter
+	knownSpeech                 knownSpeech
 }
 
 // New returns a Service and adds its routes to the mesh.

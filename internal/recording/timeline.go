@@ -20,12 +20,13 @@ func (s *Service) readCaptureRecords(ctx context.Context, c *coverage, times med
 		}
 	}
 	records := footage.CaptureRecords{Pauses: map[media.Incarnation][]media.TimeRange{}}
-	r := replay{service: s, camera: c.camera, series: media.SeriesEvent, coverage: c, hasStarted: true}
+	r := replay{service: s, camera: c.camera, series: media.SeriesEvent, coverage: s.knownSpeech.omitSpans(*c), hasStarted: true}
 	for item, err := range r.readRanges(ctx, []media.TimeRange{searched}) {
 		if err != nil {
 			return records, err
 		}
 		records.AddEvent(&item.Frame)
+		s.knownSpeech.addFrame(&item.Frame)
 	}
 	return records, nil
 }

@@ -120,3 +120,23 @@ func TestSegmentCountsAsUnreadableAfterAMinuteOfFailedReads(t *testing.T) {
 	f.advanceTime(readRetryInterval)
 	require.Len(t, f.uploadAll(), 90-len(uploaded))
 }
+
+func TestSpeechLeavesRoomForAnAlertInAFullSpool(t *testing.T) {
+	f := newFixture(t)
+	f.limit = 2 * eventAllowance
+	f.startRun()
+	f.appendFrames(300)
+	require.True(t, f.Status().Full)
+	appendFrame := func(track media.Track) {
+		index, err := f.Append(media.Frame{Track: track, CaptureTime: 1, Payload: make([]byte, 20_000)})
+		require.NoError(t, err)
+		f.advanceTime(SyncInterval)
+		require.True(t, f.IsDurable(media.SeriesEvent, index))
+	}
+	speechCount := 0
+	for ; f.HasRoomForSpeech(); speechCount++ {
+		appendFrame(media.TrackSpeech)
+	}
+	require.Greater(t, speechCount, 20)
+	appendFrame(media.TrackEvent)
+}
