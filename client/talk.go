@@ -19,7 +19,7 @@ const TalkProtocol = "fieldcam.talk.v1"
 // TrackSpeech is what the agent has played of a talk, which ParseSpeechRecord decodes. Only a replay has it.
 const TrackSpeech = media.TrackSpeech
 
-// SpeechRecord is about a second of a talk. The offsets of its Opus packets count from the frame's capture time.
+// SpeechRecord is about 200 ms of a talk. The offsets of its Opus packets count from the frame's capture time.
 type SpeechRecord = media.SpeechRecord
 
 // ParseSpeechRecord decodes the payload of a TrackSpeech frame. The result aliases payload.

@@ -31,6 +31,7 @@ const (
 	TalkUnsupported TalkState = "unsupported"
 	// TalkUnapproved means that the connected device is provisional.
 	TalkUnapproved TalkState = "unapproved"
+	TalkRevoked    TalkState = "revoked"
 )
 
 // TalkStatus is the state of one talk.
@@ -74,6 +75,7 @@ func (s *TalkStatus) describe() string {
 			TalkBusy:         cmp.Or(s.Detail, "Someone else") + " is talking to this unit",
 			TalkNoOutput:     "The unit cannot play speech: " + s.Detail,
 			TalkUnsupported:  "The unit cannot receive speech until its agent is upgraded",
+			TalkRevoked:      "The camera's key is revoked",
 			TalkUnapproved:   "The unit's device is provisional, and receives no speech until a supervisor approves it",
 		}[s.State], string(s.State))
 		if s.IsFinal && s.PlayedMs > 0 {

@@ -22,7 +22,7 @@ of the nodes and the connection the remaining 8. The slowest 1% are talks whose 
 downlinks have no jitter, so a smaller buffer would measure better here and stall on real cells. It was not tried.
 
 From a real browser to a real agent on loopback, the agent's bound on the age was 100 to 132 ms in Chromium and 121 to 135 ms in Firefox, as the medians
-of 5 and 4 talks. That leaves out the sound card's own buffer. A talk adds 67 kbit/s to each downlink and 32 kbit/s to the uplink.
+of 5 and 4 talks. That leaves out the sound card's own buffer. A talk adds 67 kbit/s to each downlink and 32 kbit/s to the uplink, measured with records of a second.
 
 ## Who holds the floor
 
@@ -73,10 +73,10 @@ it: "don't approach" must not lose its first word. The delay ends with the talk.
 
 That choice had four costs.
 
-- The spool syncs each event, so a frame holds a second of speech, not a packet.
+- The spool syncs each event, so a frame holds 200 ms of speech, not a packet. It held a second at first, and a killed agent then left 2.04 s of the 2.8 s that it had played.
 - Speech could use up the space that a full spool keeps for alerts. It now stops at half of that.
 - A timeline reads the event series for losses and pauses, and a console repeats it every 2 s. Each node now remembers which spans are only speech. The first
-  timeline still reads them all, about one extent for each second of speech, and for evicted footage one archive object for each talk.
+  timeline still reads them all, about two extents for each second of speech, and for evicted footage one archive object for each talk.
 - The verifier of the last release refuses a manifest with an unknown track. A talk's file therefore has the track `event`, and a further field.
 
 ## The backchannel

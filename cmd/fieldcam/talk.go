@@ -35,9 +35,12 @@ func talkToUnit(in invocation, id client.CameraID) error {
 		defer file.Close()
 		input, name = file, fmt.Sprintf("%q", path)
 	}
-	ogg, _, err := oggreader.NewWith(input)
+	ogg, header, err := oggreader.NewWith(input)
+	if err == nil && header.ChannelMap != 0 {
+		err = fmt.Errorf("it has %d channels in several streams", header.Channels)
+	}
 	if err != nil {
-		return fmt.Errorf("%s is not Ogg Opus; convert it with ffmpeg -i FILE -ac 1 -c:a libopus -b:a 24k speech.opus: %w", name, err)
+		return fmt.Errorf("%s is not Ogg Opus in mono or stereo; convert it with ffmpeg -i FILE -ac 1 -c:a libopus -b:a 24k speech.opus: %w", name, err)
 	}
 	first, err := readOpusPacket(ogg)
 	if err != nil {

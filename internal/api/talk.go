@@ -55,8 +55,9 @@ func (s *Server) serveTalk(c *call) error {
 	case first, isOpen := <-inputs:
 		if isOpen && !errors.Is(first.Err, errSpeakerLeft) {
 			writeTalkStatuses(ctx, conn, func(report func(client.TalkStatus)) {
-				c.auditAccess("talk.start", camera, "talk "+opened.ID.String())
+				endViewing := c.auditViewing("talk.start", camera, "talk "+opened.ID.String())
 				final := opened.Transmit(c.ctx, c.principal.Name, first, inputs, report)
+				endViewing()
 				c.auditAccess("talk.end", camera, fmt.Sprintf("talk %s: %s", opened.ID, final.Message))
 				report(final)
 			})

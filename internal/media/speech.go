@@ -62,8 +62,9 @@ func TruncateSpeaker(name string) string {
 	return strings.ToValidUTF8(name[:min(len(name), MaxSpeakerSize)], "")
 }
 
-// MaxSpeechRecordDuration bounds the time from the start of a SpeechRecord to the end of its last packet.
-const MaxSpeechRecordDuration = time.Second + MaxSpeechPacketDuration
+// MaxSpeechRecordDuration bounds the time from the start of a SpeechRecord to the end of its last packet. A crash of the agent loses
+// one record, and each costs a sync of its spool.
+const MaxSpeechRecordDuration = 200*time.Millisecond + MaxSpeechPacketDuration
 
 const speechRecordHeaderSize, speechPacketHeaderSize = 10, 4
 

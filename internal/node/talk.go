@@ -12,11 +12,11 @@ func (n *node) buildTalk(auditLog *audit.Log) *talk.Service {
 		Mesh:   n.mesh,
 		Agents: n.ingest,
 		Alerts: auditLog,
-		ListMembers: func(camera media.CameraID) []mesh.Member {
+		ListMembers: func(camera media.CameraID) ([]mesh.Member, bool) {
 			if record, exists := n.ownership.Lookup(camera); exists {
-				return record.ListMembers()
+				return record.ListMembers(), record.Revoked
 			}
-			return nil
+			return nil, false
 		},
 		Registerer: n.registry,
 	})

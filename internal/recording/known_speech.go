@@ -12,7 +12,7 @@ import (
 const maxKnownSpeechRanges = 1 << 16
 
 // knownSpeech remembers which sequences of the event series are speech. A timeline reads that series for its losses and pauses, and
-// a console repeats its timeline every 2 s, which would cost a disk read for each second of speech each time. The zero value is empty.
+// a console repeats its timeline every 2 s, which would cost two disk reads for each second of speech each time. The zero value is empty.
 type knownSpeech struct {
 	mutex      sync.Mutex // A leaf lock.
 	byCamera   map[media.CameraID]media.SequenceSet

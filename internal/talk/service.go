@@ -55,8 +55,8 @@ type Config struct {
 	Mesh   Mesh
 	Agents Agents
 	Alerts AlertLog
-	// ListMembers returns the members of a camera, or nil if it has never connected.
-	ListMembers func(media.CameraID) []mesh.Member
+	// ListMembers returns the members of a camera, which has none before its first connection.
+	ListMembers func(media.CameraID) (members []mesh.Member, isRevoked bool)
 	Registerer  prometheus.Registerer
 }
 
@@ -226,7 +226,11 @@ func (t *Talk) Transmit(ctx context.Context, speaker string, first Input, inputs
 
 // sendMessages does not rely on which member is the owner, which a node of another subcluster learns a second after a takeover.
 func (t *Talk) sendMessages(now media.Instant, transmission *Transmission) {
-	members := t.service.config.ListMembers(t.camera)
+	members, isRevoked := t.service.config.ListMembers(t.camera)
+	if isRevoked {
+		transmission.HandleReceipt(now, wire.SpeechReceipt{State: wire.SpeechRevoked})
+		return
+	}
 	for _, speech := range transmission.Poll(now) {
 		message := speech.Encode()
 		for _, member := range members {

@@ -21,6 +21,8 @@ const (
 	maxResendSize = 300
 	// receiptTimeout is how long a state holds without a further receipt.
 	receiptTimeout = 600 * time.Millisecond
+	// offlineTimeout is how long after a receipt of the agent an owner without a session may be a successor that is about to have one.
+	offlineTimeout = 3 * time.Second
 	// InputTimeout ends the talk of a client that sends nothing, which would keep the floor.
 	InputTimeout = 3 * time.Second
 	// drainTimeout is how long after its end a talk waits for the last receipt.
@@ -115,9 +117,10 @@ func (t *Transmission) HandleReceipt(now media.Instant, receipt wire.SpeechRecei
 	case t.hasRefusal || t.receipt.State == wire.SpeechFinished:
 		return
 	case receipt.State == wire.SpeechBusy && receipt.Detail == t.speaker && now.Sub(t.startedAt) < handOverTimeout:
+		t.receiptAt = now
 		return
-	case receipt.State == wire.SpeechOffline && t.receipt.State == wire.SpeechPlaying && now.Sub(t.receiptAt) < receiptTimeout:
-		return // A successor has no session for a moment.
+	case receipt.State == wire.SpeechOffline && t.receipt.State == wire.SpeechPlaying && now.Sub(t.receiptAt) < offlineTimeout:
+		return
 	case receipt.State == wire.SpeechFinished && t.endedAt == media.Never:
 		return
 	}
@@ -191,6 +194,7 @@ var refusalStates = map[wire.SpeechState]client.TalkState{
 	wire.SpeechNoOutput:    client.TalkNoOutput,
 	wire.SpeechUnsupported: client.TalkUnsupported,
 	wire.SpeechUnapproved:  client.TalkUnapproved,
+	wire.SpeechRevoked:     client.TalkRevoked,
 }
 
 // GetStatus returns what the speaker is told.

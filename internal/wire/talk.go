@@ -57,6 +57,8 @@ const (
 	SpeechUnsupported
 	// SpeechUnapproved means that the session is provisional.
 	SpeechUnapproved
+	// SpeechRevoked means that the stream key is revoked. The speaker's node knows that itself.
+	SpeechRevoked
 )
 
 // SpeechReceipt answers a Speech.

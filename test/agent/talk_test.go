@@ -129,7 +129,7 @@ func TestTalkBack(t *testing.T) {
 			assert.Contains(t, status.Message, "the talk was ended because")
 			assert.Less(t, status.SpokenMs, media.MaxTalkDuration.Milliseconds()/2)
 		},
-		"a unit without an output refuses, and an absent one is offline": func(t *testing.T) {
+		"a unit without an output refuses, an absent one is offline, and a revoked one refuses": func(t *testing.T) {
 			c, agent := startUnit(t, api)
 			status, err := talktest.StartSpeaker(t, api, c.id).WaitForEnd()
 			require.NoError(t, err)
@@ -138,6 +138,11 @@ func TestTalkBack(t *testing.T) {
 			speaker := talktest.StartSpeaker(t, api, c.id)
 			speaker.WaitForStatus("the unit is offline", func(status client.TalkStatus) bool { return status.State == client.TalkOffline })
 			assert.Contains(t, speaker.ReleaseKey().Message, "The unit confirmed none of")
+			err = api.RevokeCameras(t.Context(), c.id)
+			require.NoError(t, err)
+			status, err = talktest.StartSpeaker(t, api, c.id).WaitForEnd()
+			require.NoError(t, err)
+			assert.Equal(t, client.TalkRevoked, status.State)
 		},
 		"an idle camera receives it, and uploads only the speech": func(t *testing.T) {
 			c, _ := startUnit(t, api)
@@ -213,7 +218,11 @@ func checkTalkCommands(t *testing.T, cluster *localcluster.Cluster, api *client.
 	}
 	text, err := talk(c.joinPath("key"))
 	assert.Error(t, err)
-	assert.Contains(t, text, "is not Ogg Opus; convert it with ffmpeg")
+	assert.Contains(t, text, "is not Ogg Opus in mono or stereo; convert it with ffmpeg")
+	output, err = exec.Command("ffmpeg", "-i", speechPath, "-ac", "6", "-c:a", "libopus", c.joinPath("surround.opus")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	text, _ = talk(c.joinPath("surround.opus"))
+	assert.Contains(t, text, "it has 6 channels")
 	text, err = talk(speechPath)
 	assert.Error(t, err)
 	assert.Contains(t, text, "no program listens")

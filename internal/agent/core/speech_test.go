@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,7 @@ type talker struct {
 	startedAt  media.Instant
 	isSpeaking bool
 	status     client.TalkStatus
+	states     []client.TalkState
 }
 
 // talkFixture connects talk.Transmissions to a fixture's owner, and is the agent's output.
@@ -98,6 +100,7 @@ func (f *talkFixture) advanceTalks(duration time.Duration) {
 				f.owner.GetGroup().SendSpeech(f.owner.Key.Camera, message)
 			}
 			t.status = t.GetStatus(f.now)
+			t.states = slices.Compact(append(t.states, t.status.State))
 		}
 	}
 }
@@ -218,7 +221,7 @@ func TestTheAgentGivesTheFloorToOneTalkAtATime(t *testing.T) {
 	other, sameAccount := f.pressKey("ben"), f.pressKey("ana")
 	f.advanceTalks(1500 * time.Millisecond)
 	assert.Equal(t, "ana is talking to this unit", other.status.Message)
-	assert.Equal(t, client.TalkBusy, sameAccount.status.State)
+	assert.Equal(t, []client.TalkState{client.TalkConnecting, client.TalkBusy}, sameAccount.states)
 
 	// The key is pressed again before the end of the first talk has been played.
 	first.isSpeaking = false
@@ -244,6 +247,34 @@ func TestTheAgentGivesTheFloorToOneTalkAtATime(t *testing.T) {
 	}
 	assert.Equal(t, []media.TalkID{0, 3, 4, 5}, slices.Compact(order))
 	f.requireRecording()
+}
+
+func TestAUnitIsNotOfflineWhileItLooksForItsNewOwner(t *testing.T) {
+	f := newTalkFixture(t)
+	speaker := f.pressKey("ana")
+	f.advanceTalks(time.Second)
+	f.owner.RestartNodes()
+	f.isOffline = true
+	f.advanceTalks(2 * time.Second)
+	assert.Equal(t, []client.TalkState{client.TalkConnecting, client.TalkReceiving, client.TalkNotReceiving}, speaker.states)
+	f.advanceTalks(2 * time.Second)
+	assert.Equal(t, client.TalkOffline, speaker.status.State)
+}
+
+func TestACrashLosesLittleOfTheSpeechThatWasPlayed(t *testing.T) {
+	f := newTalkFixture(t)
+	speaker := f.pressKey("ana")
+	f.advanceTalks(1900 * time.Millisecond)
+	speaker.status.IsFinal, f.disk, f.flights = true, f.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+	f.startRun()
+	f.drainSpool()
+	recordedCount := 0
+	for _, frame := range f.otherFrames {
+		if record, err := media.ParseSpeechRecord(frame.Payload); err == nil {
+			recordedCount += len(record.Packets)
+		}
+	}
+	assert.InDelta(t, len(f.played), recordedCount, float64(200*time.Millisecond/speechPacketDuration))
 }
 
 func TestSpeechWaitsForAnOutputThatIsOpening(t *testing.T) {

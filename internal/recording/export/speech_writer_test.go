@@ -22,7 +22,7 @@ func newSpeechFrame(talk media.TalkID, speaker string, delay time.Duration) medi
 
 func TestEachTalkWithinThePeriodIsOneFile(t *testing.T) {
 	malformed := newSpeechFrame(3, "ben", time.Minute)
-	malformed.Payload = malformed.Payload[:20]
+	malformed.Payload = malformed.Payload[:19]
 	frames := []media.Frame{
 		newSpeechFrame(1, "ana", -time.Second), newSpeechFrame(2, "ana", -400*time.Millisecond),
 		{Track: media.TrackEvent, CaptureTime: testStart, Payload: media.Marker{Kind: media.MarkerAlert}.Encode()},
