@@ -60,6 +60,24 @@ func TestFirstLimitIsRepeatedInTheNextUpdates(t *testing.T) {
 	}
 }
 
+// The cached GOP of one join takes 30 ms at a port of 100 Mbit/s.
+func TestLimitsForABurstEndWithItUnlessItReturns(t *testing.T) {
+	c := newTestCluster(t)
+	runBurst := func() (limitedNodeCount int) {
+		c.setPortDelay(startPortDelay, nodeCount)
+		c.run(t, Interval, leaveUnchanged)
+		c.setPortDelay(0, nodeCount)
+		c.run(t, 4*Interval, leaveUnchanged)
+		for _, own := range c.controllers {
+			limitedNodeCount += min(own.CountLimitedCameras(), 1)
+		}
+		return limitedNodeCount
+	}
+	assert.Zero(t, runBurst())
+	runBurst() // The first has started the scope of everything on its own node, which had no reports yet.
+	assert.Equal(t, nodeCount, runBurst())
+}
+
 func TestSteadyPortDelayIsToleratedUnlessItsQueueOverflows(t *testing.T) {
 	for _, gapCount := range []int{0, 2} {
 		c := newTestCluster(t)

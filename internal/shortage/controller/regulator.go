@@ -54,6 +54,8 @@ type regulator struct {
 	busyTime, duration time.Duration
 	// deficitSince is when the limit last reached its minimum in a congested scope.
 	deficitSince media.Instant
+	// The limits end at once if the congestion does before mayBeBurstUntil. No start before nextBurstAt sets it.
+	mayBeBurstUntil, nextBurstAt media.Instant
 }
 
 // detectShortage takes a scope that has no limits, and reports whether it has been congested for long enough.
@@ -114,6 +116,9 @@ func (r *regulator) updateLevel(current signal) (isDraining bool) {
 func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.isLimiting, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now
 	r.capacityKbps, r.busyTime, r.duration = float64(s.TotalKbps), 0, 0
+	if r.needsLimitsAtOnce(s) && now >= r.nextBurstAt {
+		r.mayBeBurstUntil = now.Add(burstDuration)
+	}
 	current := s.computeSignal(minSampleCount)
 	r.level = current.computeLevel(r.tolerated)
 	if r.cutBudget(r.capacityKbps, r.level); s.lacksCPU() || s.hasPortQueue() {
@@ -132,7 +137,7 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	current, throughput := s.computeSignal(minSampleCount), float64(s.TotalKbps)
 	isDraining := r.updateLevel(current)
 	if r.updateDuration(s); r.congestedCount == 0 {
-		r.isLimiting = r.raiseBudget(now, returnTime, &s.load)
+		r.isLimiting = !r.endLimitsOfBurst(now) && r.raiseBudget(now, returnTime, &s.load)
 		return
 	}
 	if r.congestedAt = now; r.congestedCount == 1 {
