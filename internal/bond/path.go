@@ -84,8 +84,8 @@ type path struct {
 	lateAllowance time.Duration
 	// predictionError is how wrong a predicted arrival may be because the capacity estimate is old.
 	predictionError time.Duration
-	// isUnwatched is from the newest ack.
-	isUnwatched bool
+	// isUnwatched and isInShortage, the result of hasLowestLimit, are as of the newest ack.
+	isUnwatched, isInShortage bool
 	// hasProgress says that the ack being processed raised ackedEnd.
 	hasProgress bool
 

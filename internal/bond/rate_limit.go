@@ -60,6 +60,11 @@ func (s *Sender) isRateLimited(now media.Instant) bool {
 	return now < s.limiter.expiresAt && (s.limiter.limit.CoversWatched || !s.feedback.Demand.Has(media.DemandWatched))
 }
 
+// hasLowestLimit reports a shortage in which the cluster has only the watched video left to serve.
+func (s *Sender) hasLowestLimit(now media.Instant) bool {
+	return s.isRateLimited(now) && s.limiter.rate == MinRateLimit
+}
+
 func (s *Sender) isLowRateForced(now media.Instant) bool {
 	return now < s.limiter.expiresAt && s.limiter.limit.ForcesLowRate
 }

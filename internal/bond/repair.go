@@ -17,7 +17,8 @@ const (
 	lossBurstSize             = lossBurstLength * (wire.MaxPlaintextSize + codec.LinkOverhead)
 	maxLateAllowance          = 800 * time.Millisecond
 	lateAllowanceDecayPackets = 200
-	// unwatchedLateAllowance keeps most of a fleet from resending when a node is briefly slow.
+	// unwatchedLateAllowance keeps most of a fleet from resending when a node is briefly slow, and the rest when the
+	// nodes have no room for a second copy.
 	unwatchedLateAllowance = 250 * time.Millisecond
 	// staleEstimateAge is the silence after which the old estimates say little about the link.
 	staleEstimateAge = 2 * time.Second
@@ -150,7 +151,7 @@ func (s *Sender) getAckTimeout() time.Duration {
 
 func (p *path) getLateAllowance() time.Duration {
 	allowance := max(p.lateAllowance, p.predictionError, p.getRetransmissionAllowance())
-	if p.isUnwatched {
+	if p.isUnwatched || p.isInShortage {
 		return max(allowance, unwatchedLateAllowance)
 	}
 	return allowance

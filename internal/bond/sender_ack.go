@@ -131,7 +131,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		p.limitBaseDelay(s.clock.origin)
 		p.delay = max(s.clock.origin.Sub(p.DepartureOrigin), 0) + p.CrossDelay
 	}
-	p.isUnwatched = !s.feedback.IsWatched
+	p.isUnwatched, p.isInShortage = !s.feedback.IsWatched, s.hasLowestLimit(now)
 	p.predictionError = max(p.baseDelay()+s.clock.ackLag-s.tuning.FreshFeedbackDelay, 0) / 2
 	p.detectLosses(s.feedback.SentAt)
 	p.modem.policer.ObserveOutcomes(&p.modem.log, &p.tuning.Estimator)
