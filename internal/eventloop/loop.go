@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // hungPollTimeout limits the ticks that start during one poll. The whole loop then waits for that poll, as a single worker
@@ -38,6 +39,7 @@ type phaseState struct {
 	// marker is replaced by scheduled when it reaches the front of the run queue.
 	marker    Task
 	scheduled []*Task
+	timers    []timer
 }
 
 // New returns a Loop with no task. Close releases it.
@@ -90,10 +92,11 @@ func yieldLocally()
 func (l *Loop) runWorker(ctx context.Context) (nextTickAt media.Instant) {
 	l.mutex.Lock()
 	for ctx.Err() == nil {
-		if now := media.Now(); now >= l.nextTickAt {
+		now := media.Now()
+		if now >= l.nextTickAt {
 			l.startTick(ctx, now)
 		}
-		task := l.popTask()
+		task := l.popTask(now)
 		if task == nil {
 			break
 		}
@@ -154,16 +157,28 @@ func (l *Loop) startWorker(ctx context.Context) (hasStarted bool) {
 	return true
 }
 
+// prefetchTasks loads the next tasks while the current one runs: first a task, and a poll later the state that it names.
+func (l *Loop) prefetchTasks() {
+	if len(l.runQueue) > 1 {
+		prefetch.Value(l.runQueue[1])
+	}
+	if len(l.runQueue) > 0 {
+		prefetch.Pointee(l.runQueue[0].state)
+	}
+}
+
 // popTask returns nil if the run queue is empty.
-func (l *Loop) popTask() *Task {
+func (l *Loop) popTask(now media.Instant) *Task {
 	for len(l.runQueue) > 0 {
 		task := l.runQueue[0]
 		task.isScheduled = false
 		if task.poll != nil {
 			l.runQueue, task.isRunning = slices.Delete(l.runQueue, 0, 1), true
+			l.prefetchTasks()
 			return task
 		}
 		state := &l.phases[task.phase]
+		state.fireTimers(now)
 		l.runQueue = slices.Replace(l.runQueue, 0, 1, state.scheduled...)
 		clear(state.scheduled)
 		state.scheduled = state.scheduled[:0]

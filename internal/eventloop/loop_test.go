@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/eventloop/eventlooptest"
+	"example.com/fieldcam/internal/media"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -118,5 +119,25 @@ func TestTicksStopWhileAPollHangsOnAnExtraWorker(t *testing.T) {
 		assert.InDelta(t, 250, countTicksDuring(time.Second), 5, "a slow poll stops no tick")
 		assert.InDelta(t, 0, countTicksDuring(2*time.Second), 10, "a hung poll stops the ticks")
 		assert.InDelta(t, 250, countTicksDuring(time.Second), 10, "ticks resume when it returns")
+	})
+}
+
+func TestScheduleAtReplacesTheEarlierTimeAndPollsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := eventlooptest.StartLoop(t)
+		times := make(chan media.Instant, 3)
+		task := loop.NewTask(eventloop.PhaseViewerTimer, func() bool {
+			times <- media.Now()
+			return false
+		})
+		dueAt := media.Now().Add(500 * time.Millisecond)
+		task.ScheduleAt(dueAt)
+		task.ScheduleAt(dueAt.Add(-300 * time.Millisecond))
+		task.ScheduleAt(dueAt)
+		time.Sleep(time.Second)
+		require.Len(t, times, 1)
+		lateness := (<-times).Sub(dueAt)
+		assert.GreaterOrEqual(t, lateness, time.Duration(0))
+		assert.Less(t, lateness, eventloop.PhaseViewerTimer.Interval())
 	})
 }

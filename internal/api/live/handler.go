@@ -79,6 +79,7 @@ type Handler struct {
 	moves              prometheus.Counter
 	standbyConnections prometheus.Gauge
 	standbyCandidates  atomic.Pointer[standbyCandidates]
+	primaries          primaryWatcher
 	feedCount          atomic.Int64
 	takenBytes         atomic.Int64
 
@@ -105,6 +106,7 @@ func NewHandler(config Config) *Handler {
 		}),
 		sessions: map[*session]struct{}{},
 	}
+	h.primaries.handler = h
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_live_connections", Help: "Open viewer connections."},
 		func() float64 { return float64(h.connectionCount.Load()) })
 	return h

@@ -15,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
@@ -84,9 +85,9 @@ func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijac
 	}
 	hijacker.libraryOutput.Reset(controlWriter{s})
 	loop := handler.config.Loop
-	s.frameTask = loop.NewTask(eventloop.PhaseViewerWrite, s.pollFrames)
+	s.frameTask = loop.NewTask(eventloop.PhaseViewerWrite, s.pollFrames).WithState(s)
 	s.replyTask = loop.NewTask(eventloop.PhaseUrgentWrite, s.pollFrames)
-	s.timerTask = loop.NewTask(eventloop.PhaseViewerTimer, s.pollTimers)
+	s.timerTask = loop.NewTask(eventloop.PhaseViewerTimer, s.pollTimers).WithState(s)
 	s.viewer = handler.config.Hub.NewViewer(s.frameTask.Schedule)
 	return s
 }
@@ -136,14 +137,20 @@ func (s *session) pollTimers() (hasBacklog bool) {
 	if s.isStopped {
 		return false
 	}
-	s.timerTask.Schedule()
-	if now := media.Now(); now >= min(s.ackDeadline, s.writer.lastWriteAt.Add(stallTimeout)) {
+	now, lead := media.Now(), eventloop.PhaseViewerTimer.Interval()
+	stalledAt := min(s.ackDeadline, s.writer.lastWriteAt.Add(stallTimeout))
+	switch {
+	case now >= stalledAt:
 		s.failConnection(fmt.Errorf("the viewer has acknowledged or read nothing for %s", stallTimeout))
-	} else if s.standby.primary != 0 {
+	case s.standby.primary != 0:
 		s.pollStandby(now)
-	} else if now.Add(eventloop.PhaseViewerTimer.Interval()) >= s.noticesDueAt {
-		s.noticesDueAt = now.Add(s.writeNotices(now))
-		s.replyTask.Schedule()
+		s.timerTask.ScheduleAt(min(stalledAt, s.writer.lastWriteAt.Add(protocol.StandbyInterval)))
+	default:
+		if now.Add(lead) >= s.noticesDueAt {
+			s.noticesDueAt = now.Add(s.writeNotices(now))
+			s.replyTask.Schedule()
+		}
+		s.timerTask.ScheduleAt(s.noticesDueAt.Add(-lead))
 	}
 	return false
 }
@@ -155,6 +162,9 @@ func (s *session) pollFrames() (hasBacklog bool) {
 	if s.isStopped {
 		return false
 	}
+	prefetch.Value(s.viewer)
+	prefetch.Pointee(s.socket)
+	prefetch.Pointee(s.writer.stream)
 	now := media.Now()
 	isBlocked, err := s.socket.WriteBatch(func() error {
 		s.queueFrames(now)

@@ -124,10 +124,13 @@ type standbyState struct {
 func (s *session) setStandby(primary mesh.NodeID) {
 	if s.standby.primary != 0 {
 		s.handler.standbyConnections.Dec()
+		s.handler.primaries.removeSession(s.standby.primary, s)
+		s.timerTask.Schedule()
 	}
 	s.standby = standbyState{primary: primary}
 	if primary != 0 {
 		s.handler.standbyConnections.Inc()
+		s.handler.primaries.addSession(primary, s)
 		s.writeStandbyAnswer()
 	}
 }
