@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"runtime"
 	"testing"
 	"time"
 
@@ -11,8 +10,7 @@ import (
 )
 
 func TestWorkersOfABusyLoopFollowTheAvailableCores(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	var limit workerLimit
+	limit := workerLimit{maxExtraCount: 7}
 	var now media.Instant
 	var cpuTime time.Duration
 	for _, step := range []struct {
