@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/fieldcam/internal/cores"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/prefetch"
 )
@@ -30,8 +29,6 @@ type Loop struct {
 	runQueue    []*Task
 	nextTickAt  media.Instant
 	workerLimit workerLimit
-	// observeTick may be nil.
-	observeTick func(now media.Instant)
 	// tickedDuration is TickInterval times the number of ticks.
 	tickedDuration time.Duration
 	// pollStarts holds the tickedDuration at which each running poll started, oldest first.
@@ -61,7 +58,7 @@ func (l *Loop) Close() error { return unix.Close(l.readiness.descriptor) }
 // another worker, which ends when the run queue is empty, so the number of threads follows the load.
 func (l *Loop) Run(ctx context.Context, sleep func(time.Duration)) error {
 	l.nextTickAt = media.Now()
-	l.workerLimit = workerLimit{maxExtraCount: int64(cores.Count()), sampledAt: l.nextTickAt}
+	l.workerLimit.sampledAt = l.nextTickAt
 	for ctx.Err() == nil {
 		nextTickAt := l.runWorker(ctx)
 		sleep(nextTickAt.Sub(media.Now()))
@@ -124,9 +121,6 @@ func (l *Loop) pollTask(task *Task) {
 func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 	overrunCount := now.Sub(l.nextTickAt) / TickInterval
 	l.nextTickAt = l.nextTickAt.Add((overrunCount + 1) * TickInterval)
-	if l.observeTick != nil {
-		l.observeTick(now)
-	}
 	if len(l.pollStarts) > 0 && l.tickedDuration-l.pollStarts[0] >= hungPollTimeout {
 		return
 	}

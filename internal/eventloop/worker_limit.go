@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,15 +16,15 @@ const cpuSampleInterval = 8 * TickInterval
 // further CPU, and the kernel's time slices would replace the order of the phases. See journal/overload.md.
 type workerLimit struct {
 	// extraCount excludes the first worker.
-	extraCount, maxExtraCount int64
-	sampledAt                 media.Instant
-	cpuTime                   time.Duration
+	extraCount int64
+	sampledAt  media.Instant
+	cpuTime    time.Duration
 }
 
 func (w *workerLimit) updateLimit(now media.Instant, readCPUTime func() time.Duration) {
 	if elapsed := now.Sub(w.sampledAt); elapsed >= cpuSampleInterval {
 		cpuTime := readCPUTime()
-		w.extraCount, w.sampledAt, w.cpuTime = min(int64((cpuTime-w.cpuTime)/elapsed)+1, w.maxExtraCount), now, cpuTime
+		*w = workerLimit{min(int64((cpuTime-w.cpuTime)/elapsed)+1, int64(runtime.GOMAXPROCS(0)-1)), now, cpuTime}
 	}
 }
 

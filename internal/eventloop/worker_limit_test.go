@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 )
 
 func TestWorkersOfABusyLoopFollowTheAvailableCores(t *testing.T) {
-	limit := workerLimit{maxExtraCount: 7}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	var limit workerLimit
 	var now media.Instant
 	var cpuTime time.Duration
 	for _, step := range []struct {

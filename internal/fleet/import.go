@@ -7,12 +7,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cores"
 )
 
 const (
@@ -119,7 +119,7 @@ func (r *Registry) buildOps(t *transaction, batch []Change) []control.Op {
 	// A key takes most of an import's time. Half of the cores leave the others to live video.
 	ops := make([]control.Op, len(added), len(added)+len(batch)+1)
 	var workers sync.WaitGroup
-	workerCount := max(1, cores.Count()/2)
+	workerCount := max(1, runtime.GOMAXPROCS(0)/2)
 	for first := range min(workerCount, len(added)) {
 		workers.Go(func() {
 			for index := first; index < len(added); index += workerCount {

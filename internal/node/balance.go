@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/cores"
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/wait"
@@ -40,7 +40,7 @@ func (n *node) buildBalancing() error {
 func (n *node) balanceLoad(usedCores float64) mesh.Load {
 	bitrates := n.shortage.ListBitrates()
 	load := mesh.Load{
-		UsedMillicores: uint32(1000 * usedCores), Millicores: uint32(1000 * cores.Count()),
+		UsedMillicores: uint32(1000 * usedCores), Millicores: uint32(1000 * (runtime.GOMAXPROCS(0) - sleepingThreadCount)),
 		FeedCount: uint32(n.live.CountFeeds()),
 	}
 	for _, kbps := range bitrates {

@@ -25,7 +25,6 @@ func (n *node) buildEventLoop() (err error) {
 		return err
 	}
 	n.addCloser(n.loop.Close)
-	n.addComponent("processor limit", n.loop.LimitProcessors)
 	n.addComponent("event loop", func(ctx context.Context) error { return n.loop.Run(ctx, eventloop.SleepOnThread) })
 	return nil
 }

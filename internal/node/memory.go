@@ -1,10 +1,10 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"example.com/fieldcam/internal/config"
-	"example.com/fieldcam/internal/cores"
 	"example.com/fieldcam/internal/hugepage"
 )
 
@@ -24,6 +24,8 @@ const (
 	// memory serve about 250 cameras, a quarter of what one shard can handle.
 	coresPerShard = 2
 	minShardBytes = 108 * mebibyte
+	// sleepingThreadCount is the part of GOMAXPROCS that eventloop.SleepOnThread occupies.
+	sleepingThreadCount = 1
 )
 
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
@@ -49,12 +51,13 @@ func divideMemory(settings config.Node) memoryBudget {
 
 // chooseShardCount returns enough shards for the load that the cores and the memory allow.
 func (b memoryBudget) chooseShardCount() int {
-	coreCount := cores.Count()
+	coreCount := runtime.GOMAXPROCS(0) - sleepingThreadCount
 	return max(1, min((coreCount+coresPerShard-1)/coresPerShard, int(b.replication/minShardBytes)))
 }
 
 func (b memoryBudget) configureRuntime() {
 	hugepage.AdviseHeap(int(min(max(b.heap-smallPageBytes, 0), maxHugePageBytes)))
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + sleepingThreadCount)
 	debug.SetMemoryLimit(b.heap)
 	debug.SetGCPercent(maxGCPercent)
 }
