@@ -31,8 +31,10 @@ func listAlertEvents(marker audit.Marker, camera *fleet.Camera) []*event {
 	camera = cmp.Or(camera, &fleet.Camera{ID: added.Camera, Name: added.CameraName, Group: added.Group, ExternalID: added.ExternalID})
 	build := func(eventType client.WebhookEventType, at media.Timestamp, state audit.Marker) *event {
 		alert := incident.DescribeMarker(state)
-		return newEvent(newEventID(eventType, added.Camera, alert.ID), subject{Kind: subjectAlert, Camera: added.Camera, Name: alert.ID},
+		created := newEvent(newEventID(eventType, added.Camera, alert.ID), subject{Kind: subjectAlert, Camera: added.Camera, Name: alert.ID},
 			client.WebhookMessage{Type: eventType, Timestamp: at, Data: client.WebhookData{Camera: describeCamera(camera), Alert: &alert}})
+		created.Group = cmp.Or(added.Group, created.Group)
+		return created
 	}
 	events := []*event{build(client.WebhookAlertRaised, added.Time, audit.Marker{Added: added})}
 	if marker.Acknowledged != nil {
@@ -48,7 +50,11 @@ func newSuccessor(about subject, latest *event, cause any, message client.Webhoo
 	if latest != nil {
 		previousID, message.Timestamp = latest.ID, max(message.Timestamp, latest.Time+1)
 	}
-	return newEvent(newEventID(message.Type, about.Camera, about.Name, previousID, cause), about, message)
+	created := newEvent(newEventID(message.Type, about.Camera, about.Name, previousID, cause), about, message)
+	if latest.isActive() {
+		created.Group = latest.Group
+	}
+	return created
 }
 
 // alarmDetector compares the alarms with their reported states. It does no I/O.

@@ -89,3 +89,30 @@ func TestWebhookGetsNoEarlierEventUnlessClusterTimeHasSteppedBack(t *testing.T) 
 		assert.Equal(t, isReceiver, e.isReceiverOf(alert, now), createdAgo)
 	}
 }
+
+func TestClosingEventGoesToTheGroupThatGotTheOpeningOne(t *testing.T) {
+	moved := &fleet.Camera{ID: 4, Group: "patrol"}
+	added := audit.Event{Action: audit.ActionAlert, Time: 20, Camera: 4, Group: "fire"}
+	assert.Equal(t, "fire", listAlertEvents(audit.Marker{Added: added, Acknowledged: &audit.Event{Time: 30}}, moved)[1].Group)
+
+	o, detector := newTestOutbox(1), cameraDetector{map[media.CameraID]time.Time{}}
+	var current connection
+	var groups []string
+	changes := map[int]connection{
+		0:  {Camera: &fleet.Camera{ID: 4, Group: "fire"}, State: client.CameraOffline},
+		30: {Camera: moved, State: client.CameraLive},
+		40: {Camera: moved, State: client.CameraOffline},
+	}
+	runDetector(o, 100, func(second int, now clock) []*event {
+		if next, hasChanged := changes[second]; hasChanged {
+			current, current.LastContact = next, now.cluster
+			detector.addCandidates(4)
+		}
+		events := detector.listEvents(o, func(media.CameraID) connection { return current }, 0, now)
+		for _, e := range events {
+			groups = append(groups, fmt.Sprint(e.Type, " ", e.Group))
+		}
+		return events
+	})
+	assert.Equal(t, []string{"camera.offline fire", "camera.online fire", "camera.offline patrol"}, groups)
+}

@@ -48,7 +48,8 @@ type event struct {
 	Subject subject
 	Type    client.WebhookEventType
 	Time    media.Timestamp
-	// Group is that of the camera, and Text the message of an alarm.
+	// Group is that which the camera had when the alert was raised or it went offline, so a webhook that gets an opening event also gets
+	// the closing one. Text is the message of an alarm.
 	Group, Text string
 	// Body is the encoded client.WebhookMessage.
 	Body []byte
