@@ -35,7 +35,7 @@ All figures are single runs on a shared 32-core machine, with the simulator's la
   degraded a node, and the cascade followed.
 - A step of 60 ms in the round trip is enough to make a heartbeat late. One such takeover of 6 cameras cost about 24 epochs, with the rebalancing.
 - **The pace shows no gain behind the simulator's queue of 200 ms.** The 6 s came from a camera limit at the first joins, which also occurs with the pace.
-  PACE
+  It gains behind short queues. With the kernel's shaping and 3 ms, 94.2% were on time without it and 99.97% with it. With 10 and 20 ms, it gave the crowd 29-32% at the full rate in place of 25-30%.
 - Without the flag, the cameras' controller takes a crowd's keyframes for a full port, and limits cameras for the whole run.
 
 ## Kernel shaping
@@ -44,12 +44,14 @@ All figures are single runs on a shared 32-core machine, with the simulator's la
 
 | queue | signs | on time, % | unrelated feeds at the full rate, % | ack p99, s | epoch changes |
 | --- | --- | --- | --- | --- | --- |
+| 20 ms | none: 69c46fe9 | 24.4 | 40 | 23.6 | 70 |
 | 200 ms | delay and backlog | 99.98 | 99 | 2.3 | 0 |
 | 20 ms | the same, two runs | 99.94-99.96 | 88-94 | 2.3-3.4 | 0 |
 | 3 ms | the same | 33.8 | 39 | 14.2 | 44 |
 | 3 ms | plus loss | 96.4 | 47 | 2.0 | 39 |
 | 3 ms | plus 10 ms of delay after a retransmission, and no cut for loss at a low load; two runs | 99.97 | 58-86 | 0.9-1.0 | 0-4 |
-| 20 ms | the same, two runs | 99.998-100 | 100 | 1.0 | 0-1 |
+| 10 ms | the same, two runs | 99.94-99.97 | 87-99 | 1.0-1.1 | 0 |
+| 20 ms | the same, three runs | 99.998-100 | 100 | 1.0 | 0-1 |
 
 A queue of 20 ms never reaches the threshold of 40 ms, and stood for a second unnoticed. One of 3 ms holds less than two writes, so it drops at any load. Cuts for that loss went down to a
 quarter of the port. The unrelated feeds still miss the full rate there. The likely cause, which is not traced, is that their own connections take retransmission timeouts for a low capacity.
@@ -59,6 +61,8 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
 - **A lack of CPU looked like a full port.** With three nodes on one core and no port limit, a third of the feeds got keyframes only, and 79% of frames were on time. Taking the poll delay
   off the round trips left 83.5%: a busy peer acknowledges late, and TCP's needless retransmissions looked like loss. Without those, no limit starts, and 99.997% are on time.
 - **One false sign took frames** from viewers of cameras without a low rate for over 10 s, in the model. Levels below the low rate now need a second cut.
+- **A longer route repeated the trial** at every backoff, and a camera limit for the same delay made the viewers look dominant within 300 ms. The delay that a trial has not removed is now tolerated, and the viewers must
+  exceed the mesh's highest rate of the last second.
 - **New viewers hid the queue.** Their shortest round trip includes it. With all 180 joining in 0.5 s, the first cut came after 0.9 s. Without their delays, frozen time fell from 5.5% to 2.9-3.2%.
 - A feed that returned to the main video could be sent the whole previous GOP, when the new keyframe was newer than its last low-rate picture.
 

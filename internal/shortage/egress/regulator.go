@@ -38,7 +38,8 @@ const (
 	growthPause        = 2500 * time.Millisecond
 	// returnDuration is the time in which the capacity also returns to the known one. Cuts during a stall of the network end far below it.
 	returnDuration = 3 * time.Second
-	// noEffectDuration of cuts that do not end a delay shows that it has another cause. It is then ignored for a time that doubles.
+	// noEffectDuration of cuts that do not end a delay shows that it has another cause. That delay is then tolerated, and all signs are
+	// ignored for a time that doubles.
 	noEffectDuration  = 3 * time.Second
 	minIgnoreDuration = 10 * time.Second
 	maxIgnoreDuration = 160 * time.Second
@@ -46,6 +47,7 @@ const (
 	minLoad = 0.7
 	// peakSampleCount is the number of samples whose highest throughput is taken for the capacity.
 	peakSampleCount = int(500 * time.Millisecond / Interval)
+	meshSampleCount = int(time.Second / Interval)
 )
 
 // Limit is what a node's viewers may use, in bytes per second. The zero value is no limit.
@@ -62,6 +64,7 @@ type Limit struct {
 type Regulator struct {
 	signal      signal
 	throughputs [peakSampleCount]float64
+	meshRates   [meshSampleCount]float64
 	sampleCount int
 
 	// capacity is in bytes per second, for viewers and mesh together. It is zero without a limit.
@@ -95,7 +98,10 @@ func (r *Regulator) HasViewerQueue() bool {
 // Update returns the limit until its next call.
 func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	r.throughputs[r.sampleCount%peakSampleCount] = sample.ViewerRate + sample.MeshRate
+	r.meshRates[r.sampleCount%meshSampleCount] = sample.MeshRate
 	r.sampleCount++
+	// While the mesh takes more than the viewers, the limits of unwatched cameras come first, and get the time to act.
+	isMostlyViewers := sample.ViewerRate > slices.Max(r.meshRates[:])
 	isLoaded := !r.IsLimiting() || slices.Max(r.throughputs[:]) >= minLoad*r.knownCapacity
 	if !isLoaded {
 		sample.PeerLoss = 0
@@ -103,17 +109,16 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	isDelayed, isCongested := r.signal.classifySample(now, &sample)
 	switch {
 	case now < r.ignoreUntil || !isDelayed || !isLoaded && !isCongested:
-		r.congestedAt, r.cutCount = 0, 0
+		r.congestedAt, r.cutCount, r.signal.peakDelay = 0, 0, 0
 		r.raiseCapacity(now, &sample)
 	case r.congestedAt != 0 && now.Sub(r.congestedAt) > noEffectDuration:
 		r.undoCuts(now)
 	default:
-		// While the mesh takes more than the viewers, the limits of unwatched cameras come first.
-		if r.delayedAt = now; isCongested && sample.ViewerRate > sample.MeshRate && now.Sub(r.cutAt) >= cutInterval {
+		if r.delayedAt = now; isCongested && isMostlyViewers && now.Sub(r.cutAt) >= cutInterval {
 			r.cutCapacityToThroughput(now, sample.Load+sample.MeshRate)
 		}
 	}
-	if r.updatedAt = now; sample.ViewerRate > sample.MeshRate && (isDelayed || r.signal.getPortDelay(sample.PeerDelay) > delayThreshold/2) {
+	if r.updatedAt = now; isMostlyViewers && (isDelayed || r.signal.getPortDelay(sample.PeerDelay) > delayThreshold/2) {
 		r.burstsUntil = now.Add(minLimitDuration)
 	}
 	if !r.IsLimiting() {
@@ -159,6 +164,7 @@ func (r *Regulator) undoCuts(now media.Instant) {
 	}
 	r.ignoreDuration = min(max(2*r.ignoreDuration, minIgnoreDuration), maxIgnoreDuration)
 	r.ignoreUntil, r.congestedAt = now.Add(r.ignoreDuration), 0
+	r.signal.toleratedDelay = r.signal.peakDelay
 	r.capacity, r.cutCapacity = r.previousCapacity, r.previousCapacity
 }
 

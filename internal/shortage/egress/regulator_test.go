@@ -109,6 +109,12 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 		"cameras fill the port": func(s *egress.Sample) {
 			s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 1.1*s.ViewerRate
 		},
+		"cameras have just been limited": func(s *egress.Sample) {
+			if s.MeshRate = 1.1 * s.ViewerRate; stepCount > 100 && stepCount < 115 {
+				s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, s.MeshRate/2
+			}
+			stepCount++
+		},
 		"one keyframe delays the viewers": func(s *egress.Sample) {
 			if stepCount++; stepCount%40 < 10 {
 				s.ViewerDelay = delay
@@ -141,7 +147,13 @@ func TestDelayThatCutsDoNotEndIsTolerated(t *testing.T) {
 	assert.Greater(t, p.run(3500*time.Millisecond).minViewerRate, 0.4*p.demand)
 	assert.Zero(t, p.limit)
 	assert.False(t, p.regulator.HasViewerQueue(), "the peers may find the node degraded")
-	assert.Greater(t, p.run(10*time.Minute).meanViewerRate, 0.97*p.demand)
+	assert.Equal(t, p.demand, p.run(10*time.Minute).minViewerRate)
+
+	p.capacity = 100 * megabit
+	p.editSample = func(s *egress.Sample) {
+		s.PeerDelay, s.ViewerDelay = s.PeerDelay+100*time.Millisecond, s.ViewerDelay+100*time.Millisecond
+	}
+	assert.Less(t, p.run(time.Minute).congestedShare, 0.05)
 }
 
 func TestSingleDisturbanceRefusesNoViewer(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	// That covers three of their acks, so it excludes the burst of one keyframe.
 	minViewerCount     = 16
 	viewerSignDuration = 750 * time.Millisecond
+	// toleranceMemory is the time constant with which a tolerated delay follows lower ones.
+	toleranceMemory = 20 * time.Second
 	// pollDelayLifetime is how long a Sample.PollDelay counts. Acks can be that old.
 	pollDelayLifetime = time.Second
 )
@@ -63,6 +65,9 @@ type signal struct {
 	// pollDelay is the highest recent Sample.PollDelay, which is from pollDelayAt.
 	pollDelay   time.Duration
 	pollDelayAt media.Instant
+	// toleratedDelay is the part of the round trips that cuts have not removed, as that of a longer route. peakDelay is the
+	// highest of the current congestion.
+	toleratedDelay, peakDelay time.Duration
 }
 
 // classifySample reports whether sample has any sign of a queue, and whether one has lasted.
@@ -70,19 +75,23 @@ func (s *signal) classifySample(now media.Instant, sample *Sample) (isDelayed, i
 	if sample.PollDelay >= s.pollDelay || now.Sub(s.pollDelayAt) > pollDelayLifetime {
 		s.pollDelay, s.pollDelayAt = sample.PollDelay, now
 	}
+	delay := max(sample.PeerDelay, sample.ViewerDelay)
+	if s.peakDelay = max(s.peakDelay, delay); delay < s.toleratedDelay {
+		s.toleratedDelay -= time.Duration(float64(s.toleratedDelay-delay) * float64(Interval) / float64(toleranceMemory))
+	}
 	// The round trip with a peer includes the peer's queue. The viewers show whether some of it is this node's. A queue that
 	// overflows is a sign however short it is.
 	peerDelay := s.getPortDelay(sample.PeerDelay)
 	delaysPeers := s.getPortDelay(sample.ViewerDelay) > minDelay && (peerDelay > delayThreshold || peerDelay > minDelay && sample.HasRecentLoss)
 	isBusy := s.pollDelay >= BusyPollDelay
 	meshDuration := trackSign(now, &s.meshSince, delaysPeers || (sample.PeerLoss > lossThreshold || sample.HasMeshBacklog) && !isBusy)
-	viewerDuration := trackSign(now, &s.viewersSince, sample.ViewerDelay > delayThreshold && sample.ViewerCount >= minViewerCount && !isBusy)
+	viewerDuration := trackSign(now, &s.viewersSince, s.getPortDelay(sample.ViewerDelay) > delayThreshold && sample.ViewerCount >= minViewerCount && !isBusy)
 	return s.meshSince != 0 || s.viewersSince != 0, meshDuration >= meshSignDuration || viewerDuration >= viewerSignDuration
 }
 
-// getPortDelay removes from the delay of a round trip what a busy process may add to its sending and to its receiving.
+// getPortDelay removes from the delay of a round trip what is tolerated, and what a busy process may add to its sending and to its receiving.
 func (s *signal) getPortDelay(delay time.Duration) time.Duration {
-	if s.pollDelay < BusyPollDelay {
+	if delay -= s.toleratedDelay; s.pollDelay < BusyPollDelay {
 		return delay
 	}
 	return delay - 2*s.pollDelay
