@@ -18,6 +18,9 @@ import (
 // would, so that peers and viewers leave the node. It counts ticks, which a pause of the process does not advance.
 const hungPollTimeout = 250 * TickInterval
 
+// maxBacklogTime is how long one task may report a backlog before the loop counts as behind.
+const maxBacklogTime = 4 * TickInterval
+
 // Loop polls the scheduled tasks in each tick.
 type Loop struct {
 	extraWorkers     sync.WaitGroup
@@ -54,7 +57,7 @@ func New() (*Loop, error) {
 // Close releases the loop. Run, and RunReader of every attached Conn, must have returned.
 func (l *Loop) Close() error { return unix.Close(l.readiness.descriptor) }
 
-// Run polls tasks until ctx ends, and calls sleep between ticks. Each tick that finds earlier work unfinished starts
+// Run polls tasks until ctx ends, and calls sleep between ticks. Each tick that finds earlier work overdue starts
 // another worker, which ends when the run queue is empty, so the number of threads follows the load.
 func (l *Loop) Run(ctx context.Context, sleep func(time.Duration)) error {
 	l.nextTickAt = media.Now()
@@ -125,7 +128,7 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 		return
 	}
 	l.tickedDuration += TickInterval
-	if len(l.runQueue) > 0 {
+	if slices.ContainsFunc(l.runQueue, l.isOverdue) {
 		overrunCount++
 	}
 	l.workerLimit.updateLimit(now, ReadProcessCPUTime)
@@ -143,6 +146,12 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 			l.runQueue = slices.Insert(l.runQueue, index, marker)
 		}
 	}
+}
+
+// isOverdue takes a task that an earlier tick has left in the run queue. A short backlog, such as a shard's batch, is no reason for a
+// further worker, which would have to load that task's state from another core.
+func (l *Loop) isOverdue(task *Task) bool {
+	return task.backlogSince == 0 || l.tickedDuration-task.backlogSince > maxBacklogTime
 }
 
 func (l *Loop) startWorker(ctx context.Context) (hasStarted bool) {

@@ -141,3 +141,32 @@ func TestScheduleAtReplacesTheEarlierTimeAndPollsOnce(t *testing.T) {
 		assert.Less(t, lateness, eventloop.PhaseViewerTimer.Interval())
 	})
 }
+
+func TestShortBacklogStartsNoWorker(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	synctest.Test(t, func(t *testing.T) {
+		loop := eventlooptest.StartLoop(t)
+		time.Sleep(time.Second)
+		var runningCount, overlapCount, pollCount atomic.Int32
+		poll := func() {
+			overlapCount.Add(runningCount.Add(1) - 1)
+			defer runningCount.Add(-1)
+			time.Sleep(700 * time.Microsecond)
+		}
+		var write *eventloop.Task
+		write = loop.NewTask(eventloop.PhaseUrgentWrite, func() bool {
+			write.Schedule()
+			poll()
+			return false
+		})
+		write.Schedule()
+		const stepCount = 14
+		loop.NewTask(eventloop.PhaseShard, func() bool {
+			poll()
+			return pollCount.Add(1) < stepCount
+		}).Schedule()
+		time.Sleep(time.Second)
+		assert.EqualValues(t, stepCount, pollCount.Load())
+		assert.Zero(t, overlapCount.Load())
+	})
+}

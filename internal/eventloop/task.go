@@ -1,7 +1,9 @@
 package eventloop
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -17,6 +19,8 @@ type Task struct {
 
 	// The loop's mutex guards these fields.
 	isScheduled, isRunning bool
+	// backlogSince is the loop's tickedDuration at the first of the consecutive polls that have reported a backlog, or zero.
+	backlogSince time.Duration
 	// dueAt is the argument of the last ScheduleAt, until that has taken effect. It is zero otherwise.
 	dueAt media.Instant
 }
@@ -79,8 +83,8 @@ func (t *Task) finishPoll(hasBacklog bool) {
 	wasScheduled := t.isScheduled
 	t.isRunning, t.isScheduled = false, hasBacklog
 	if hasBacklog {
-		t.loop.runQueue = append(t.loop.runQueue, t)
-	} else if wasScheduled {
+		t.loop.runQueue, t.backlogSince = append(t.loop.runQueue, t), cmp.Or(t.backlogSince, t.loop.tickedDuration)
+	} else if t.backlogSince = 0; wasScheduled {
 		t.scheduleLocked()
 	}
 }
