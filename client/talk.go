@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/media"
@@ -15,6 +17,12 @@ import (
 
 // TalkProtocol is the WebSocket subprotocol of a talk.
 const TalkProtocol = "fieldcam.talk.v1"
+
+const (
+	// talkSilenceTimeout is three of a node's statuses. After the speech no other node can help, so finalStatusTimeout applies.
+	talkSilenceTimeout = 750 * time.Millisecond
+	finalStatusTimeout = 10 * time.Second
+)
 
 // TrackSpeech is what the agent has played of a talk, which ParseSpeechRecord decodes. Only a replay has it.
 const TrackSpeech = media.TrackSpeech
@@ -56,9 +64,11 @@ func (c *Client) Talk(ctx context.Context, camera CameraID, packets <-chan Spoke
 		if err == nil {
 			return total, nil
 		}
-		total.SpokenMs = earlier.SpokenMs + sent.Milliseconds()
+		if total.SpokenMs = earlier.SpokenMs + sent.Milliseconds(); total.PlayedMs > earlier.PlayedMs {
+			attemptCount = 1
+		}
 		if c.avoidAddress(stream.baseURL); hasEnded || ctx.Err() != nil || attemptCount > len(c.addresses()) {
-			return total, fmt.Errorf("talk to camera %d through %s, after %v that the unit confirmed: %w",
+			return total, fmt.Errorf("talk to camera %d: %s stopped answering after the unit had confirmed %v: %w",
 				camera, stream.baseURL, time.Duration(total.PlayedMs)*time.Millisecond, err)
 		}
 	}
@@ -69,11 +79,22 @@ func exchangeTalk(ctx context.Context, stream *viewStream, packets <-chan Spoken
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(ctx, stream.close)()
 	var writer sync.WaitGroup
-	writer.Go(func() { sent, hasEnded = writeSpeech(ctx, stream, packets) })
+	var isDraining atomic.Bool
+	silence := time.AfterFunc(talkSilenceTimeout, stream.close)
+	defer silence.Stop()
+	writer.Go(func() {
+		if sent, hasEnded = writeSpeech(ctx, stream, packets); hasEnded {
+			isDraining.Store(true)
+			silence.Reset(finalStatusTimeout)
+		}
+	})
 	for status := (TalkStatus{}); err == nil && !status.IsFinal; {
 		status = TalkStatus{}
-		if err = stream.readMessage(&status); err == nil {
+		if err = wsjson.Read(ctx, stream.conn, &status); err == nil {
 			receive(status)
+		}
+		if !isDraining.Load() {
+			silence.Reset(talkSilenceTimeout)
 		}
 	}
 	cancel()

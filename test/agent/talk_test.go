@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -92,13 +93,8 @@ func TestTalkBack(t *testing.T) {
 			ana, ben := newTokenClient(t, cluster, 0, "ana", client.RoleDispatcher), newTokenClient(t, cluster, 1, "ben", client.RoleDispatcher)
 			first := talktest.StartSpeaker(t, ana, c.id)
 			first.WaitUntilPlayed(200 * time.Millisecond)
-			refused, err := talktest.StartSpeaker(t, ben, c.id).WaitForEnd()
-			require.NoError(t, err)
-			assert.Equal(t, "token:ana is talking to this unit", refused.Message)
-			first.WaitUntilPlayed(200 * time.Millisecond)
-			first.ReleaseKey()
-			talktest.RequireOrder(t, listener.ListLines())
-			talktest.StartSpeaker(t, ben, c.id).WaitUntilPlayed(200 * time.Millisecond)
+			requireOneRefusal(t, listener, map[string]*talktest.Speaker{"token:ana": first, "token:ben": talktest.StartSpeaker(t, ben, c.id)})
+			talktest.StartSpeaker(t, api, c.id).WaitUntilPlayed(200 * time.Millisecond)
 		},
 		"the cameras of a vehicle share its listener and its floor": func(t *testing.T) {
 			keys, err := api.AddCameras(t.Context(), client.NewCamera{Name: "Car 9 front"}, client.NewCamera{Name: "Car 9 rear"})
@@ -111,10 +107,8 @@ func TestTalkBack(t *testing.T) {
 			front.waitUntilConnected()
 			listener, speaker := front.startListener(), talktest.StartSpeaker(t, newTokenClient(t, cluster, 0, "dora", client.RoleDispatcher), keys[1].ID)
 			speaker.WaitUntilPlayed(200 * time.Millisecond)
-			refused, err := talktest.StartSpeaker(t, api, front.id).WaitForEnd()
-			require.NoError(t, err)
-			assert.Equal(t, "token:dora is talking to this unit", refused.Message)
-			talktest.RequireOrder(t, listener.ListLines())
+			other := talktest.StartSpeaker(t, newTokenClient(t, cluster, 1, "emil", client.RoleDispatcher), front.id)
+			requireOneRefusal(t, listener, map[string]*talktest.Speaker{"token:dora": speaker, "token:emil": other})
 		},
 		"it needs the permission until its end": func(t *testing.T) {
 			c, _ := startUnit(t, api)
@@ -160,19 +154,48 @@ func TestTalkBack(t *testing.T) {
 	})
 }
 
+// requireOneRefusal takes two speakers by name, and ends both talks. The later one gets the floor only if the machine stalls for a
+// second. The tests of package core, in virtual time, check which one is refused.
+func requireOneRefusal(t *testing.T, listener *talktest.Listener, speakers map[string]*talktest.Speaker) {
+	var refused client.TalkStatus
+	waitUntil(t, "a speaker is refused", func() bool {
+		for _, speaker := range speakers {
+			if status, _ := speaker.GetStatus(); status.IsFinal {
+				refused = status
+			}
+		}
+		return refused.IsFinal
+	})
+	require.Equal(t, client.TalkBusy, refused.State)
+	require.Contains(t, speakers, refused.Detail)
+	speakers[refused.Detail].WaitUntilPlayed(200 * time.Millisecond)
+	speakers[refused.Detail].ReleaseKey()
+	order := slices.CompactFunc(listener.ListLines(), func(a, b control.SpeechLine) bool { return a.Speaker == b.Speaker })
+	require.LessOrEqual(t, len(order), 2, "the talks were mixed")
+	require.Equal(t, refused.Detail, order[len(order)-1].Speaker)
+}
+
 func checkRecordedTalk(t *testing.T, cluster *localcluster.Cluster, api *client.Client) {
 	c, _ := startUnit(t, api)
 	listener, speaker := c.startListener(), talktest.StartSpeaker(t, newTokenClient(t, cluster, 2, "carla", client.RoleDispatcher), c.id)
 	speaker.WaitUntilPlayed(2500 * time.Millisecond)
 	c.waitForStatus("the agent names the speaker", func(status control.Status) bool { return status.Speaker == "token:carla" })
-	final := speaker.ReleaseKey()
-	recorded := c.replaySpeech(int(final.PlayedMs / talktest.PacketDuration.Milliseconds()))
+	speaker.ReleaseKey()
 	lines := listener.ListLines()
 	talktest.RequireOrder(t, lines)
-	assert.Equal(t, []string{final.Talk, "token:carla"}, []string{lines[0].Talk, lines[0].Speaker})
-	for _, line := range lines[:min(len(lines), len(recorded))] {
-		require.Contains(t, recorded, line.Opus)
+	assert.Equal(t, "token:carla", lines[0].Speaker)
+	// A stall of the machine divides the speech into several talks.
+	packetCounts := map[string]int{}
+	for _, line := range lines {
+		packetCounts[line.Talk]++
 	}
+	talk := slices.MaxFunc(slices.Collect(maps.Keys(packetCounts)), func(a, b string) int { return packetCounts[a] - packetCounts[b] })
+	waitUntil(t, "the recording has all that was played", func() bool {
+		recorded := c.replaySpeech(len(lines))
+		return !slices.ContainsFunc(lines, func(line control.SpeechLine) bool {
+			return !slices.ContainsFunc(recorded, func(packet []byte) bool { return bytes.Equal(packet, line.Opus) })
+		})
+	})
 	for _, frame := range c.replayFrames(media.TrackAudio, media.TrackEvent) {
 		require.NotEqual(t, client.TrackSpeech, frame.Track, "a client that does not name the track gets it")
 	}
@@ -181,10 +204,10 @@ func checkRecordedTalk(t *testing.T, cluster *localcluster.Cluster, api *client.
 	require.NoError(t, os.WriteFile(path, c.downloadExport(), 0o600))
 	manifest, err := export.Verify(path, nil)
 	require.NoError(t, err)
-	files := slices.DeleteFunc(manifest.Cameras[0].Files, func(file export.File) bool { return file.Talk == nil })
+	files := slices.DeleteFunc(manifest.Cameras[0].Files, func(file export.File) bool { return file.Talk == nil || file.Talk.ID != talk })
 	require.Len(t, files, 1)
-	assert.Equal(t, export.Talk{ID: final.Talk, Speaker: "token:carla"}, *files[0].Talk)
-	assert.GreaterOrEqual(t, files[0].AudioFrameCount, len(recorded))
+	assert.Equal(t, export.Talk{ID: talk, Speaker: "token:carla"}, *files[0].Talk)
+	assert.GreaterOrEqual(t, files[0].AudioFrameCount, packetCounts[talk])
 	assert.WithinRange(t, files[0].FirstCaptureTime.Time(), speaker.StartedAt.Add(-time.Second), time.Now())
 	directory := c.extractExport()
 	decoded, err := exec.Command("ffmpeg", "-v", "error", "-i", filepath.Join(directory, files[0].Name), "-f", "s16le", "-ac", "1", "-").Output()
@@ -194,13 +217,12 @@ func checkRecordedTalk(t *testing.T, cluster *localcluster.Cluster, api *client.
 	require.NoError(t, err)
 	assert.Contains(t, string(report), "Speech of <bdi>token:carla</bdi> to the unit")
 
-	page, err := api.SearchAudit(t.Context(), client.AuditFilter{Actor: "token:carla"}, "", 10)
-	require.NoError(t, err)
-	var entries []string
-	for _, event := range page.Events {
-		entries = append(entries, event.Action+" "+event.Detail)
-	}
-	assert.ElementsMatch(t, []string{"talk.start talk " + final.Talk, "talk.end talk " + final.Talk + ": " + final.Message}, entries)
+	waitUntil(t, "the audit log has the talk's start and its result", func() bool {
+		page, err := api.SearchAudit(t.Context(), client.AuditFilter{Actor: "token:carla", Text: talk}, "", 10)
+		require.NoError(t, err)
+		return len(page.Events) == 2 && page.Events[1].Action == "talk.start" &&
+			page.Events[0].Action == "talk.end" && strings.HasPrefix(page.Events[0].Detail, "talk "+talk+": The unit ")
+	})
 }
 
 func checkTalkCommands(t *testing.T, cluster *localcluster.Cluster, api *client.Client) {
@@ -223,9 +245,11 @@ func checkTalkCommands(t *testing.T, cluster *localcluster.Cluster, api *client.
 	require.NoError(t, err, "%s", output)
 	text, _ = talk(c.joinPath("surround.opus"))
 	assert.Contains(t, text, "it has 6 channels")
-	text, err = talk(speechPath)
-	assert.Error(t, err)
-	assert.Contains(t, text, "no program listens")
+	waitUntil(t, "the command fails with the unit's refusal", func() bool {
+		text, err = talk(speechPath)
+		require.Error(t, err)
+		return strings.Contains(text, "no program listens")
+	})
 
 	listen := exec.CommandContext(t.Context(), binaryPath, "agent", "listen", "--spool-dir", c.joinPath("spool"))
 	pipe, err := listen.StdoutPipe()

@@ -10,6 +10,8 @@ const PROTOCOL = "fieldcam.talk.v1";
 const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: 2000 };
 /** A working node sends a status every 250 ms. */
 const SILENCE_TIMEOUT_MS = 750;
+/** After the speech no other node can help, so a slow one gets longer. */
+const FINAL_STATUS_TIMEOUT_MS = 5000;
 /** No node would send an older packet. */
 const MAX_PACKET_AGE_MS = 1000;
 const CAPTURE_OFFSET_SIZE = 4;
@@ -79,7 +81,10 @@ export class TalkSocket {
     };
     const restartTimer = () => {
       clearTimeout(this.#silenceTimer);
-      this.#silenceTimer = setTimeout(handleFailure, SILENCE_TIMEOUT_MS);
+      this.#silenceTimer = setTimeout(() => {
+        if (this.#hasEnded) this.#silenceTimer = setTimeout(handleFailure, FINAL_STATUS_TIMEOUT_MS - SILENCE_TIMEOUT_MS);
+        else handleFailure();
+      }, SILENCE_TIMEOUT_MS);
     };
     socket.onclose = handleFailure;
     socket.onmessage = ({ data }) => {
