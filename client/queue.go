@@ -2,35 +2,37 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-
-	"example.com/fieldcam/client/apierror"
 )
 
-// queuePollSeconds is how long a queued request waits between two reports of its position.
-const queuePollSeconds = 2
+// A queued request waits queuePollSeconds between two reports of its position, and asks the other nodes again after queuePollCount.
+const (
+	queuePollSeconds = 2
+	queuePollCount   = 3
+)
 
-// sendQueuedRequest sends a replay or an export, whose r.accept is set. If no node has a free slot, it waits at the node with the
-// shortest queue, and asks all again if that fails.
+// sendQueuedRequest sends a replay or an export, whose r.accept is set. While no node has a free slot, it waits at the one with the
+// shortest queue.
 func (c *Client) sendQueuedRequest(ctx context.Context, r request) (*http.Response, error) {
-	accept := r.accept
+	accept, queuedAt := r.accept, ""
+	r.watchesNode = true
 	for {
-		r.accept = accept + "; wait=0"
+		r.accept = fmt.Sprint(accept, "; wait=0", queuedAt)
 		answer := c.sendToNodes(ctx, r)
 		if answer.queue == nil {
 			return answer.response, answer.err
 		}
-		for baseURL := answer.baseURL; answer.queue != nil; {
+		queuedAt = fmt.Sprint("; queued_at=", answer.queue.QueuedAt)
+		r.accept = fmt.Sprint(accept, "; wait=", queuePollSeconds, queuedAt)
+		for count := 0; count < queuePollCount && answer.queue != nil; count++ {
 			if c.config.OnQueued != nil {
 				c.config.OnQueued(answer.queue.Position)
 			}
-			r.accept = fmt.Sprintf("%s; wait=%d; queued_at=%d", accept, queuePollSeconds, answer.queue.QueuedAt)
-			answer = c.sendToAddresses(ctx, r, []string{baseURL})
+			answer = c.sendToAddresses(ctx, r, []string{answer.baseURL})
 		}
-		if apiError, isAPIError := errors.AsType[*apierror.Error](answer.err); answer.err == nil || ctx.Err() != nil || isAPIError && apiError.Code != apierror.Unavailable {
-			return answer.response, answer.err
+		if answer.err == nil {
+			return answer.response, nil
 		}
 	}
 }

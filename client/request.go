@@ -41,6 +41,8 @@ type request struct {
 	idempotent bool
 	// accept is the value of the Accept header, if it is not empty.
 	accept string
+	// watchesNode abandons a node that stops answering other requests before its response starts.
+	watchesNode bool
 }
 
 // newRequest returns a request for a path under apiPrefix, with body as JSON unless it is nil.
@@ -144,9 +146,14 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelCauseFunc
 	if r.accept != "" {
 		httpRequest.Header.Set("Accept", r.accept)
 	}
+	stopWatch := func() {}
+	if r.watchesNode {
+		stopWatch = c.startNodeWatch(baseURL, cancel)
+	}
 	response, err := c.httpClient.Do(httpRequest)
-	if err != nil {
-		return attempt{err: fmt.Errorf("no answer from %s: %w", baseURL, errors.Unwrap(err)), retryable: r.idempotent || !connected.Load()}
+	if stopWatch(); err != nil {
+		isRetryable := r.idempotent || !connected.Load() || errors.Is(context.Cause(ctx), errResponseStopped)
+		return attempt{err: fmt.Errorf("no answer from %s: %w", baseURL, errors.Unwrap(err)), retryable: isRetryable}
 	}
 	warning := describeMark(baseURL, response.Header)
 	var apiError *apierror.Error

@@ -16,6 +16,8 @@ const (
 	livenessPath          = "/livez"
 )
 
+var errResponseStopped = errors.New("the response has stopped")
+
 // responseBody releases the context of a request when it is closed. A node may take any time to produce
 // the next bytes of a download, so a read fails only if the node also stops answering other requests.
 type responseBody struct {
@@ -26,9 +28,7 @@ type responseBody struct {
 }
 
 func (b responseBody) Read(buffer []byte) (int, error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	defer time.AfterFunc(livenessCheckInterval, func() { b.watchNode(ctx) }).Stop()
+	defer b.client.startNodeWatch(b.baseURL, b.cancel)()
 	size, err := b.ReadCloser.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.client.avoidAddress(b.baseURL)
@@ -36,15 +36,25 @@ func (b responseBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+// startNodeWatch runs watchNode from livenessCheckInterval on, until stop is called.
+func (c *Client) startNodeWatch(baseURL string, cancelRequest context.CancelCauseFunc) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(livenessCheckInterval, func() { c.watchNode(ctx, baseURL, cancelRequest) })
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
 // watchNode cancels the request if the node does not answer, until ctx ends.
-func (b responseBody) watchNode(ctx context.Context) {
+func (c *Client) watchNode(ctx context.Context, baseURL string, cancelRequest context.CancelCauseFunc) {
 	for ctx.Err() == nil {
 		checkContext, cancel := context.WithTimeout(ctx, dialTimeout)
-		_, err := b.client.probeNode(checkContext, b.baseURL, livenessPath)
+		_, err := c.probeNode(checkContext, baseURL, livenessPath)
 		cancel()
 		// A running node never fails this check, so an answer with the code Unavailable is a proxy's.
 		if answer, isAnswer := errors.AsType[*apierror.Error](err); err != nil && (!isAnswer || answer.Code == apierror.Unavailable) && ctx.Err() == nil {
-			b.cancel(fmt.Errorf("the response has stopped: %w", err))
+			cancelRequest(fmt.Errorf("%w: %w", errResponseStopped, err))
 			return
 		}
 		select {

@@ -63,6 +63,9 @@ takes milliseconds and the other minutes. The pacer admits one stream of each us
 A request instead waits a bounded time, and its refusal carries its position and the time at which it was first queued. Repeating that time regains the position with no state. A forged time only
 wins a tie between users. A browser's download shows no error and no position, so the console waits while it creates the link, and the slot is reserved for 5 s.
 
+A second reader found three faults. The Go client stayed at its first node although others became free, and waited a minute if that node hung. And a default wait of 45 s delayed the commands of ee665e8 that long
+at each full node, so it is 10 s.
+
 `go test ./test/api -run '^$' -bench Burst -benchtime 1x`: one user's burst on a node of 1 GiB, while another sends one request at a time. Three alternating runs on a busy host:
 
 | | refused of the burst | the other user's refusals | its median time, ms | its longest, ms | all done, s |

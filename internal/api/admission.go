@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxQueueWait is below requestTimeout, and below the minute for which clients and proxies wait for a response.
-	maxQueueWait = 45 * time.Second
+	// A client that names no wait may have other nodes to ask. maxWaitSeconds is below requestTimeout, and below the minute for which
+	// clients and proxies wait for a response.
+	defaultWaitSeconds = 10
+	maxWaitSeconds     = 45
 	// reservationTimeout is the time that a browser has to start the download for which it has waited.
 	reservationTimeout = 5 * time.Second
 
@@ -22,11 +24,12 @@ const (
 
 // acquireSlot waits in queue as the Accept header's parameters say. The caller releases or reserves the slot.
 func (c *call) acquireSlot(queue *admission.Queue, kind string) error {
-	waitSeconds, err := c.readAcceptNumber(waitParameter, maxQueueWait.Milliseconds()/1000)
+	waitSeconds, err := c.readAcceptNumber(waitParameter, defaultWaitSeconds, maxWaitSeconds)
 	if err != nil {
 		return err
 	}
-	queuedAt, err := c.readAcceptNumber(queuedAtParameter, time.Now().UnixMicro())
+	now := time.Now().UnixMicro()
+	queuedAt, err := c.readAcceptNumber(queuedAtParameter, now, now)
 	if err != nil {
 		return err
 	}
@@ -45,11 +48,11 @@ func (c *call) acquireSlot(queue *admission.Queue, kind string) error {
 	return err
 }
 
-// readAcceptNumber returns a parameter of the Accept header, or limit if it is absent or larger.
-func (c *call) readAcceptNumber(name string, limit int64) (int64, error) {
+// readAcceptNumber returns a parameter of the Accept header, up to limit.
+func (c *call) readAcceptNumber(name string, defaultValue, limit int64) (int64, error) {
 	text := c.readAcceptParameter(name)
 	if text == "" {
-		return limit, nil
+		return defaultValue, nil
 	}
 	value, err := strconv.ParseInt(text, 10, 64)
 	if err != nil || value < 0 {

@@ -57,7 +57,7 @@ func TestExportAtANodesLimitMovesOnOrWaitsAndIsAuditedTruly(t *testing.T) {
 	}
 	require.NoError(t, readExport(apiClient))
 
-	// With no other node to ask, a client waits and learns its position. A plain request waits too.
+	// With no other node to ask, a client waits and learns its position. A single request can wait too.
 	positions, results := make(chan int, 100), make(chan error, 2)
 	config.Addresses, config.OnQueued = config.Addresses[:1], func(position int) { positions <- position }
 	queuedClient, err := client.New(config)
@@ -67,7 +67,7 @@ func TestExportAtANodesLimitMovesOnOrWaitsAndIsAuditedTruly(t *testing.T) {
 	require.Equal(t, 1, <-positions)
 	require.Equal(t, 1, <-positions)
 	go func() {
-		response := f.sendRequest(t, config.Token, "GET "+path)
+		response := f.sendRequest(t, config.Token, "GET "+path, "Accept", "*/*; wait=45")
 		assert.Equal(t, http.StatusOK, response.status)
 		results <- nil
 	}()
