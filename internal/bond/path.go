@@ -80,8 +80,8 @@ type path struct {
 	isStallSpurious bool
 	// holdsProbes says that the modem queued the probes of the latest long stall. Fast probes would only lengthen that queue.
 	holdsProbes bool
-	// lateAllowance delays stalls and reinjection after spurious stalls.
-	lateAllowance time.Duration
+	// lateAllowance delays stalls and reinjection after spurious stalls. pauseAllowance is the part of it that pauses of the owner have added.
+	lateAllowance, pauseAllowance time.Duration
 	// predictionError is how wrong a predicted arrival may be because the capacity estimate is old.
 	predictionError time.Duration
 	// isUnwatched and isInShortage, the result of hasLowestLimit, are as of the newest ack.
@@ -161,7 +161,7 @@ func (p *path) startSession(now media.Instant) {
 		p.inheritedDelay = p.baseDelay()
 	}
 	// The late acks that raised lateAllowance were the previous owner's.
-	p.firstNumber, p.ackedEnd, p.HasBase, p.lateAllowance = 0, 0, false, 0
+	p.firstNumber, p.ackedEnd, p.HasBase, p.lateAllowance, p.pauseAllowance = 0, 0, false, 0, 0
 	p.busyUntil, p.oldestDeparture = now, media.Never
 	p.replayStart, p.sampledLogEnd = p.modem.log.End(), p.modem.log.End()
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = estimate.DistantPast, estimate.DistantPast, now
@@ -279,7 +279,7 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 		// A probe that has probably met a dead edge is never overdue.
 		if p.oldestDeparture == media.Never && (!packets[index].isPortProbe || !p.suspectsDeadEdge(&packets[index])) {
 			p.oldestDeparture = p.busyUntil
-			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.Jitter-p.getLateAllowance()))
+			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.Jitter-p.getRepairAllowance()))
 		}
 		packets[index].departure = p.busyUntil
 	}

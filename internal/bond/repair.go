@@ -109,7 +109,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			margin := s.tuning.ReinjectionGain + slow.getLateAllowance() + slow.Jitter + p.Jitter + max(slow.delay-p.delay, 0)
+			margin := s.tuning.ReinjectionGain + slow.getRepairAllowance() + slow.Jitter + p.Jitter + max(slow.delay-p.delay, 0)
 			alternative = min(alternative, p.predictArrival(now).Add(margin))
 		}
 	}
@@ -137,11 +137,11 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.PredictServiceTime(lossBurstSize))
-	overdueAt := p.oldestDeparture.Add(p.delay + p.Jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
-	if overdueAt <= s.clock.reportedUntil {
-		return overdueAt
+	overdueAt := p.oldestDeparture.Add(p.delay + p.Jitter + s.tuning.OverdueThreshold + burstTime)
+	if provenAt := overdueAt.Add(p.getRepairAllowance()); provenAt <= s.clock.reportedUntil {
+		return provenAt
 	}
-	return overdueAt.Add(s.getAckTimeout())
+	return overdueAt.Add(p.getLateAllowance() + s.getAckTimeout())
 }
 
 // getAckTimeout returns how long after an arrival, in mapped time, some ack should have reported it.
@@ -149,18 +149,27 @@ func (s *Sender) getAckTimeout() time.Duration {
 	return s.clock.ackLag + s.maxAckDelay() + ackLossAllowance
 }
 
-func (p *path) getLateAllowance() time.Duration {
-	allowance := max(p.lateAllowance, p.predictionError, p.getRetransmissionAllowance())
+// getLateAllowance returns the extra time for which a packet may be missing while no ack comes.
+func (p *path) getLateAllowance() time.Duration { return max(p.lateAllowance, p.getRepairAllowance()) }
+
+// getRepairAllowance returns the extra time for which a packet may be missing from acks. Those show that the owner has not paused.
+func (p *path) getRepairAllowance() time.Duration {
+	allowance := max(p.predictionError, p.getRetransmissionAllowance())
 	if p.isUnwatched || p.isInShortage {
-		return max(allowance, unwatchedLateAllowance)
+		return max(allowance, p.lateAllowance, unwatchedLateAllowance)
 	}
-	return allowance
+	return max(allowance, p.lateAllowance-p.pauseAllowance)
 }
 
 // raiseLateAllowance keeps an overloaded node, which reads packets late, from getting them twice.
-func (p *path) raiseLateAllowance(now media.Instant) {
+func (p *path) raiseLateAllowance(now media.Instant, wasOwnerSilent bool) {
 	step := min(now.Sub(p.stalledAt)+p.tuning.OverdueThreshold, maxLateAllowance/2) / 2
+	repairAllowance := p.lateAllowance - p.pauseAllowance
+	if !wasOwnerSilent {
+		repairAllowance += step
+	}
 	p.lateAllowance, p.isStallSpurious = min(p.lateAllowance+step, maxLateAllowance), false
+	p.pauseAllowance = max(p.lateAllowance-repairAllowance, 0)
 }
 
 func (p *path) markStalled(now, silentSince media.Instant) {

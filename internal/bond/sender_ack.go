@@ -99,6 +99,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus
 	p.sampleLoss(0)
 	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
 	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
+	p.pauseAllowance -= p.pauseAllowance / lateAllowanceDecayPackets
 	if isLowered := p.mtu.ObserveDelivery(&packet.Packet); isLowered {
 		p.forgetLosses() // The packet size explains them.
 	}
@@ -145,7 +146,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		}
 		p.hasProgress, p.wasAcked, p.isDown, p.needsAck = false, true, false, false
 		if p.isStallSpurious {
-			p.raiseLateAllowance(now)
+			p.raiseLateAllowance(now, s.clock.wasSilentAt(p.stalledAt))
 		}
 		if p.isStalled = p.isStalled && s.findStallTime(p) <= now; p.isStalled {
 			p.markStalled(now, now)

@@ -64,13 +64,23 @@ type sessionClock struct {
 	reportedUntil media.Instant
 	// ackLag is the mean time by which acks arrive after their mapped time.
 	ackLag time.Duration
+	// The latest period in which no ack came for over ackLossAllowance is from silentFrom to silentUntil.
+	silentFrom, silentUntil media.Instant
 }
 
 func (c *sessionClock) observeAck(now media.Instant, sentAt time.Duration) {
+	if now.Sub(c.updatedAt) > ackLossAllowance {
+		c.silentFrom, c.silentUntil = c.updatedAt, now
+	}
 	c.origin = min(c.origin.Add(now.Sub(c.updatedAt)/clockDriftDivisor), now.Add(-sentAt))
 	c.updatedAt = now
 	c.reportedUntil = max(c.reportedUntil, c.origin.Add(sentAt))
 	c.ackLag += (now.Sub(c.reportedUntil) - c.ackLag) / 4
+}
+
+// wasSilentAt reports whether no ack had come for ackLossAllowance at instant, which is in the latest such period or after it.
+func (c *sessionClock) wasSilentAt(instant media.Instant) bool {
+	return instant.Sub(c.silentFrom) > ackLossAllowance && instant <= c.silentUntil
 }
 
 // toEarliestSessionTime returns a lower bound on the session time at instant.

@@ -27,3 +27,16 @@ func TestNewSessionDoesNotTakeAQueueForBaseDelay(t *testing.T) {
 	}
 	assert.Less(t, p.sender.paths[0].baseDelay(), baseDelay+queueDelay/4)
 }
+
+func TestPauseOfTheOwnerDelaysNoLaterRepair(t *testing.T) {
+	p := newConnectedPair(t)
+	p.streamGOP(30)
+	resumesAt := p.now.Add(700 * time.Millisecond)
+	p.route = func(wire.Packet, bool) []time.Duration { return []time.Duration{max(resumesAt.Sub(p.now), testDelay)} }
+	p.streamGOP(30)
+	p.advanceUntilDurable(5 * time.Second)
+	for _, path := range p.sender.paths {
+		assert.Greater(t, path.getLateAllowance(), 50*time.Millisecond)
+		assert.Less(t, path.getRepairAllowance(), 10*time.Millisecond)
+	}
+}
