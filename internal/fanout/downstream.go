@@ -89,9 +89,9 @@ func (s *stream) serveDownstream(d *downstream) {
 		for index := range unsent {
 			next := &unsent[index]
 			// A frame can arrive before the route of its epoch, if the mesh refused or lost that.
-			answer.epoch = max(s.epoch, next.epoch)
+			answer.epoch, answer.frameEpoch = max(s.epoch, next.epoch), next.epoch
 			answer.after, answer.earliestCapture, answer.sourceDelay = d.lastSent, next.earliestCapture, next.sourceDelay
-			header := next.AppendHeader(answer.appendHeader(make([]byte, 0, recordHeaderSize+media.FrameHeaderSize)))
+			header := next.AppendHeader(answer.appendHeader(make([]byte, 0, recordHeaderSize+frameEpochSize+media.FrameHeaderSize)))
 			if !transport.Send(d.node, mesh.KindFanout, header, next.Payload) {
 				return
 			}

@@ -11,6 +11,7 @@ import (
 const (
 	afterOffset      = 23
 	routeBodySize    = 6
+	frameEpochSize   = 4
 	recordHeaderSize = afterOffset + 8*media.SeriesCount
 )
 
@@ -33,7 +34,7 @@ const (
 //	0      1        5              9       13       14               15                 23                 55
 //	| type | camera | subscription | epoch | demand | omitted series | earliest capture | after, by series | body |
 //
-// The body of recordFrame is the frame, and that of recordRoute and recordSubscribe the owner, replica and standby, in 2 bytes each.
+// The body of recordFrame is the frame's own epoch and the frame, and that of recordRoute and recordSubscribe the owner, replica and standby, in 2 bytes each.
 type record struct {
 	recordType     recordType
 	camera         media.CameraID
@@ -50,7 +51,9 @@ type record struct {
 	after media.SeriesSequences
 	// earliestCapture is on the sender's clock.
 	earliestCapture media.Instant
-	frame           media.Frame
+	// frameEpoch is the one in which frame was accepted. That of the route may not have started, and a viewer must not see it before.
+	frameEpoch media.Epoch
+	frame      media.Frame
 }
 
 func (r *record) appendHeader(buffer []byte) []byte {
@@ -67,6 +70,9 @@ func (r *record) appendHeader(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
 	for _, sequence := range r.after {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
+	}
+	if r.recordType == recordFrame {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.frameEpoch))
 	}
 	if r.recordType == recordRoute || r.recordType == recordSubscribe {
 		for _, member := range r.listMembers() {
@@ -96,8 +102,11 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 	rest = data[recordHeaderSize:]
 	switch parsed.recordType {
 	case recordFrame:
-		parsed.demand, parsed.sourceDelay = 0, media.SourceDelay(data[13])
-		parsed.frame, rest, err = media.ParseFrame(rest)
+		if len(rest) < frameEpochSize {
+			return record{}, nil, fmt.Errorf("parse fan-out frame: %d bytes is shorter than its %d-byte epoch", len(rest), frameEpochSize)
+		}
+		parsed.demand, parsed.sourceDelay, parsed.frameEpoch = 0, media.SourceDelay(data[13]), media.Epoch(binary.BigEndian.Uint32(rest))
+		parsed.frame, rest, err = media.ParseFrame(rest[frameEpochSize:])
 	case recordRoute, recordSubscribe:
 		if len(rest) < routeBodySize {
 			return record{}, nil, fmt.Errorf("parse fan-out route: %d bytes is shorter than the %d-byte body", len(rest), routeBodySize)

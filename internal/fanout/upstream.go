@@ -112,7 +112,7 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 			earliestCapture = now.Add(-media.UnknownAge)
 		}
 		s.appendEntry(entry{
-			Frame: received.frame, epoch: received.epoch, earliestCapture: earliestCapture, sourceDelay: received.sourceDelay, arrivedAt: now,
+			Frame: received.frame, epoch: received.frameEpoch, earliestCapture: earliestCapture, sourceDelay: received.sourceDelay, arrivedAt: now,
 		})
 		s.appendHeldFrames(now, received.frame.Sequence.Series())
 	default:

@@ -78,6 +78,10 @@ func (v *viewer) checkItem(item *fanout.Item) {
 	c, s, sequence := v.camera, v.camera.sim, item.Frame.Sequence
 	series, captured := sequence.Series(), c.checkPayload(&item.Frame)
 	c.checkFencing(sequence, item.Epoch, "delivered")
+	// A viewer that has seen an epoch may rely on the end of the earlier ones.
+	if item.Epoch > c.serving.Epoch {
+		s.reportViolation("unfenced_epoch", "camera %d: sequence %#x was delivered under epoch %d, which has not started", c.id, sequence, item.Epoch)
+	}
 	last := v.subscription.After[series]
 	missing := media.SequenceRange{Start: last + 1, End: sequence}
 	switch {

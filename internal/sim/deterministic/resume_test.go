@@ -38,3 +38,33 @@ func TestResumedMemberPassesFramesOnUnderTheirOwnEpoch(t *testing.T) {
 	resumeWatches()
 	requireRecovery(t, s)
 }
+
+// A slow control store can show a commit to one member long before the other two, which go on serving the earlier epoch.
+func TestMemberThatAloneKnowsACommitDoesNotAnnounceItsEpoch(t *testing.T) {
+	s := startThreeMemberCluster(t, Config{Seed: *firstSeed, NodeCount: 6, SubclusterCount: 1, DomainCount: 3, CameraCount: 1})
+	c := s.cameras[0]
+	members := c.getMemberNodes()
+	c.viewer.connectToNode(members[1])
+	s.runFor(3 * time.Second)
+	resumeWatches := stallWatches([]*node{members[0], members[2]})
+	for _, n := range s.nodes {
+		n.process.losesAnnouncements = true
+	}
+	renewed := c.getRecord().Clone()
+	renewed.Previous = renewed.ListRunningConfigurations()
+	renewed.Renew()
+	s.control.swapRecord(renewed)
+	s.runFor(100 * time.Millisecond)
+
+	c.viewer.subscription.Epoch, c.viewer.subscription.After = 0, media.SeriesSequences{}
+	c.viewer.connectToNode(s.filterNodes(func(n *node) bool { return n.getDomain() == members[1].getDomain() && n != members[1] })[0])
+	s.runFor(400 * time.Millisecond)
+	require.NoError(t, s.err)
+	require.Less(t, c.serving.Epoch, renewed.Epoch)
+	require.Equal(t, c.serving.Epoch, c.viewer.subscription.Epoch)
+	resumeWatches()
+	for _, n := range s.nodes {
+		n.process.losesAnnouncements = false
+	}
+	requireRecovery(t, s)
+}
