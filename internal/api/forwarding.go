@@ -42,18 +42,24 @@ type forwardedRequest struct {
 	Header      http.Header
 	Body        []byte
 	Source      netip.Addr
-	Revision    control.Revision
+	// Revision is the least that the index node must have.
+	Revision control.Revision
 }
 
 type forwardedResponse struct {
 	Status int
 	Header http.Header
+	// IsLagging is set, in place of the others, by a node that lacks the request's Revision after revisionTimeout.
+	IsLagging bool `json:",omitempty"`
 }
+
+var errIndexNodeLagging = apierror.Errorf(apierror.Unavailable, "the index node lacks changes that this node has")
 
 type forwardedKey struct{}
 
 // serveOnIndexNode makes an index node run the handler of e, which must be repeatable: after status 503 the next index
-// node runs it. If this node reaches none, it runs the handler itself, and marks the answer.
+// node runs it. If this node reaches none, it runs the handler itself, and marks the answer. It also marks the answer of a node
+// that lacks its changes, which it accepts only if no other answers.
 func serveOnIndexNode(e endpoint) endpoint {
 	handle := e.handle
 	e.handle = func(c *call) error {
@@ -62,17 +68,25 @@ func serveOnIndexNode(e endpoint) endpoint {
 			return handle(c)
 		}
 		var result error
-		err := service.Forward(c.ctx, func(ctx context.Context, node mesh.NodeID) error {
+		revision, hasLaggingNode := c.server.revisions.findRevision(time.Now()), false
+		attempt := func(ctx context.Context, node mesh.NodeID) error {
 			if node == service.Self() {
 				result = handle(c)
 			} else {
-				result = c.forwardRequest(ctx, node)
+				result = c.forwardRequest(ctx, node, revision)
 			}
+			hasLaggingNode = hasLaggingNode || errors.Is(result, errIndexNodeLagging)
 			if result != nil && c.response.status == 0 && classifyError(result).Code == apierror.Unavailable {
 				return result
 			}
 			return nil
-		})
+		}
+		err := service.Forward(c.ctx, attempt)
+		if errors.Is(err, index.ErrNoIndexNode) && hasLaggingNode {
+			revision = 0
+			c.markLocalAnswer()
+			err = service.Forward(c.ctx, attempt)
+		}
 		switch {
 		case err == nil:
 			return result
@@ -87,10 +101,10 @@ func serveOnIndexNode(e endpoint) endpoint {
 }
 
 // forwardRequest writes the response of node, unless it has status 503.
-func (c *call) forwardRequest(ctx context.Context, node mesh.NodeID) error {
+func (c *call) forwardRequest(ctx context.Context, node mesh.NodeID, revision control.Revision) error {
 	request, err := json.Marshal(forwardedRequest{
 		Method: c.request.Method, URL: c.request.URL.RequestURI(), Header: copyHeaders(http.Header{}, c.request.Header, forwardedRequestHeaders),
-		Body: c.body, Source: c.source, Revision: c.server.revisions.findRevision(time.Now()),
+		Body: c.body, Source: c.source, Revision: revision,
 	})
 	if err != nil {
 		return err
@@ -104,7 +118,9 @@ func (c *call) forwardRequest(ctx context.Context, node mesh.NodeID) error {
 		if err != nil {
 			return fmt.Errorf("read the response of index node %d: %w", node, err)
 		}
-		if response.Status == http.StatusServiceUnavailable {
+		if response.IsLagging {
+			return errIndexNodeLagging
+		} else if response.Status == http.StatusServiceUnavailable {
 			failure := apierror.Errorf(apierror.Unavailable, "index node %d is unavailable", node)
 			_ = json.NewDecoder(io.LimitReader(body, maxForwardedErrorBytes)).Decode(failure) // The status alone decides.
 			return failure
@@ -149,8 +165,11 @@ func (s *Server) acceptForwardedRequests(routes http.Handler) {
 		// A change shows at once on the node that made it.
 		waiting, cancel := context.WithTimeout(ctx, revisionTimeout)
 		defer cancel()
-		for s.revisions.findRevision(time.Now()) < forwarded.Revision && waiting.Err() == nil {
-			_ = wait.Sleep(waiting, revisionPollInterval)
+		for s.revisions.findRevision(time.Now()) < forwarded.Revision {
+			if wait.Sleep(waiting, revisionPollInterval) != nil {
+				_ = json.NewEncoder(w).Encode(forwardedResponse{IsLagging: true}) // The caller sees a failed write.
+				return
+			}
 		}
 		response := &forwardedWriter{ResponseWriter: w, header: http.Header{}}
 		routes.ServeHTTP(response, request)
@@ -183,5 +202,5 @@ func (w *forwardedWriter) Write(data []byte) (int, error) {
 // Unwrap gives http.ResponseController access to the connection.
 func (w *forwardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
-// markLocalAnswer says that no index node is reachable. Clients treat that as a lost quorum: they prefer another node's answer.
+// markLocalAnswer says that no current index node is reachable. Clients treat that as a lost quorum: they prefer another node's answer.
 func (c *call) markLocalAnswer() { c.response.Header().Set(client.NoQuorumHeader, "true") }
