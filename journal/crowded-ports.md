@@ -63,6 +63,8 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
 - **One false sign took frames** from viewers of cameras without a low rate for over 10 s, in the model. Levels below the low rate now need a second cut.
 - **A longer route repeated the trial** at every backoff, and a camera limit for the same delay made the viewers look dominant within 300 ms. The delay that a trial has not removed is now tolerated, and the viewers must
   exceed the mesh's highest rate of the last second.
+- **Hosts with a packet limit and stalls** started a limit with no crowd, and up to a third of a node's feeds got keyframes only. Limits on cameras had brought the mesh down to about the viewers' rate, and one
+  burst of acks then made the viewers look dominant. Dominance now takes the smoothed rate that is sent, and 1.5 times the mesh's watched video.
 - **New viewers hid the queue.** Their shortest round trip includes it. With all 180 joining in 0.5 s, the first cut came after 0.9 s. Without their delays, frozen time fell from 5.5% to 2.9-3.2%.
 - A feed that returned to the main video could be sent the whole previous GOP, when the new keyframe was newer than its last low-rate picture.
 

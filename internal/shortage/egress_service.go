@@ -44,10 +44,10 @@ type EgressService struct {
 	hasViewerQueue, isReducingFeeds atomic.Bool
 
 	// Only Run touches these.
-	regulator                            egress.Regulator
-	meshRate, viewerRate, unmeasuredRate rateMeter
-	loss                                 lossMeter
-	division                             egress.Division
+	regulator                                        egress.Regulator
+	meshRate, urgentRate, viewerRate, unmeasuredRate rateMeter
+	loss                                             lossMeter
+	division                                         egress.Division
 	// fullRateAt is when every feed last had its full rate.
 	fullRateAt media.Instant
 }
@@ -88,15 +88,18 @@ func (s *EgressService) Run(ctx context.Context) error {
 // updateLimit returns the time until its next call.
 func (s *EgressService) updateLimit(now media.Instant, elapsed, pollDelay time.Duration) time.Duration {
 	totalBytes, measuredBytes := s.config.GetViewerBytes()
+	meshBytes, urgentBytes := s.config.Mesh.GetSentBytes()
 	sample := egress.Sample{
-		MeshRate:   s.meshRate.observeCount(s.config.Mesh.GetSentBytes(), elapsed),
+		UrgentRate: s.urgentRate.observeCount(urgentBytes, elapsed),
+		SentRate:   s.viewerRate.observeCount(totalBytes, elapsed),
+		MeshRate:   s.meshRate.observeCount(meshBytes, elapsed),
 		ViewerRate: s.unmeasuredRate.observeCount(totalBytes-measuredBytes, elapsed),
 		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, Load: s.division.Load,
 		PollDelay: pollDelay,
 	}
 	wasLimiting := s.regulator.IsLimiting()
 	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.
-	isMeasuring := 2*s.viewerRate.observeCount(totalBytes, elapsed) > sample.MeshRate || wasLimiting
+	isMeasuring := 2*sample.SentRate > sample.MeshRate || wasLimiting
 	if isMeasuring {
 		s.measureQueues(now, &sample)
 	} else {

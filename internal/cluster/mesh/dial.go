@@ -92,7 +92,7 @@ func (m *Mesh) writeConnection(ctx context.Context, p *peer, l lane) error {
 	writer = newLaneWriter(m.config.Loop, p.queues[l], socket, &p.isOutside, func(byteCount int) {
 		m.metrics.sentBytes[l].Add(float64(byteCount))
 		p.recentSentBytes.Add(int64(byteCount))
-		m.sentBytes.Add(int64(byteCount))
+		m.sentBytes[l].Add(int64(byteCount))
 	})
 	p.setOutbound(l, &queueOutput{
 		encryptor: encryptor, startWrite: writer.startWrite, closeConnection: cancel,

@@ -57,7 +57,7 @@ type Mesh struct {
 	isDegraded, isStalling atomic.Bool
 	load                   atomic.Pointer[Load]
 	pauseMs                atomic.Uint32
-	sentBytes              atomic.Int64
+	sentBytes              [laneCount]atomic.Int64
 	// stallTime and portDelay are each a time.Duration.
 	stallTime, portDelay atomic.Int64
 	portQueueStarts      chan struct{}

@@ -19,6 +19,9 @@ const (
 	// cutInterval lets one cut show in the viewers' acks before the next. Each leaves at most cutRatio of a known capacity.
 	cutInterval = 400 * time.Millisecond
 	cutRatio    = 0.87
+	// Viewers are no crowd while they get under minFanOutRatio times the watched video that goes to other nodes. The limits on cameras
+	// can bring the mesh down to that.
+	minFanOutRatio = 1.5
 	// maxCutCount limits the cuts of one congestion while the port carries the load, as when a download keeps its queue full.
 	maxCutCount = 3
 	// paceRatio of the capacity is used at most, and viewers get at least minViewerShare of that.
@@ -101,7 +104,7 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	r.meshRates[r.sampleCount%meshSampleCount] = sample.MeshRate
 	r.sampleCount++
 	// While the mesh takes more than the viewers, the limits of unwatched cameras come first, and get the time to act.
-	isMostlyViewers := sample.ViewerRate > slices.Max(r.meshRates[:])
+	isMostlyViewers := sample.SentRate > max(slices.Max(r.meshRates[:]), minFanOutRatio*sample.UrgentRate)
 	isLoaded := !r.IsLimiting() || slices.Max(r.throughputs[:]) >= minLoad*r.knownCapacity
 	if !isLoaded {
 		sample.PeerLoss = 0

@@ -52,7 +52,7 @@ func (p *port) run(duration time.Duration) result {
 		load := (viewerRate + p.meshRate) / p.capacity
 		p.queue = min(max(p.queue+time.Duration((load-1)*float64(egress.Interval)), 0), p.queueLimit)
 		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand / 5, Load: viewerRate,
-			ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
+			SentRate: viewerRate, UrgentRate: p.meshRate / 2, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
 		if p.queue > 0 {
 			sample.ViewerRate, sample.MeshRate = viewerRate/load, p.meshRate/load
 		}
@@ -108,6 +108,12 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 		"few slow viewers": func(s *egress.Sample) { s.ViewerDelay, s.ViewerCount = delay, 15 },
 		"cameras fill the port": func(s *egress.Sample) {
 			s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 1.1*s.ViewerRate
+		},
+		"only watched video is left": func(s *egress.Sample) {
+			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.UrgentRate = delay, delay, 0.9*s.SentRate, 0.8*s.SentRate
+		},
+		"acks arrive in a burst": func(s *egress.Sample) {
+			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.ViewerRate = delay, delay, 1.1*s.SentRate, 2*s.SentRate
 		},
 		"cameras have just been limited": func(s *egress.Sample) {
 			if s.MeshRate = 1.1 * s.ViewerRate; stepCount > 100 && stepCount < 115 {

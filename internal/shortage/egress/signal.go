@@ -41,6 +41,8 @@ type Delivery struct {
 type Sample struct {
 	// ViewerRate is what the viewers receive, and MeshRate what goes to other nodes.
 	ViewerRate, MeshRate float64
+	// SentRate is what the viewers are sent. Unlike ViewerRate it is smooth, and late. UrgentRate is the watched video in MeshRate.
+	SentRate, UrgentRate float64
 	// These are from the last Division.
 	Demand, LowRateDemand, Load float64
 	// ViewerDelay is the queueing delay that nine in ten of ViewerCount connections have at least.
