@@ -22,7 +22,7 @@ func (s *Service) buildTopology(nodes []control.NodeInfo) controller.Topology {
 	first := slices.IndexFunc(local, func(node control.NodeInfo) bool { return s.config.Mesh.IsReachable(node.ID) })
 	isDelegate := len(local) < len(nodes) && first >= 0 && controller.NodeID(local[first].ID) == s.self
 	topology := controller.Topology{Sites: findSites(nodes), Congestion: map[controller.NodeID]controller.Congestion{}, IsDelegate: isDelegate}
-	topology.PortDelay = s.config.Mesh.GetPortDelay()
+	topology.PortDelay, topology.HasViewerQueue = s.config.Mesh.GetPortDelay()
 	if len(topology.Sites) > 0 {
 		for node, congestion := range s.config.Mesh.MeasureCongestion() {
 			topology.Congestion[controller.NodeID(node)] = controller.Congestion{Delay: congestion.Delay, HasBacklog: congestion.HasBacklog}

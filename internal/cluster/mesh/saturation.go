@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -19,8 +20,6 @@ const (
 	maxDelayGrowth = 4
 	// pauseVoidTicks covers the round trips that a pause of this process has lengthened. No limit prevents pauses in a row.
 	pauseVoidTicks = 4
-	// viewerQueueDelay is what a crowd's keyframes cause at a port with Health.HasViewerQueue, where the viewers yield first.
-	viewerQueueDelay = 150 * time.Millisecond
 	// saturationTicks outlasts the time between two probes of the shortage controller.
 	saturationTicks = 400
 	// The silence of a peer may last silenceFactor times the queueing delay longer: while a queue grows, heartbeats arrive less
@@ -45,11 +44,14 @@ type saturationMeter struct {
 	portDelay, latestDelay time.Duration
 	// voidTicks counts down from a pause of this process.
 	remainingTicks, voidTicks int
-	tickedAt                  media.Instant
+	// hasViewerQueue is for any goroutine.
+	hasViewerQueue atomic.Bool
+	tickedAt       media.Instant
 }
 
 // observeTick takes the peers that have recently completed a round trip, and reorders them.
 func (s *saturationMeter) observeTick(now media.Instant, peers []queueDelays) {
+	previousPortDelay := s.portDelay
 	s.portDelay, s.latestDelay, s.remainingTicks = 0, 0, max(s.remainingTicks-1, 0)
 	if s.voidTicks = max(s.voidTicks-1, 0); now.Sub(s.tickedAt) > heartbeatInterval+minStall/2 {
 		s.voidTicks = pauseVoidTicks
@@ -66,8 +68,8 @@ func (s *saturationMeter) observeTick(now media.Instant, peers []queueDelays) {
 	slices.SortFunc(peers, func(a, b queueDelays) int { return int(a.latest - b.latest) })
 	s.latestDelay = takeDelay(&s.latestMeter, peers[middle].latest)
 	slices.SortFunc(peers, func(a, b queueDelays) int { return int(a.getStanding() - b.getStanding()) })
-	if delay := takeDelay(&s.portMeter, peers[0].getStanding()); s.voidTicks == 0 {
-		s.portDelay = delay
+	if s.portDelay = takeDelay(&s.portMeter, peers[0].getStanding()); s.voidTicks > 0 {
+		s.portDelay = min(s.portDelay, previousPortDelay)
 	}
 	if takeDelay(&s.sharedMeter, peers[middle].getStanding()) >= MinPortDelay {
 		s.remainingTicks = saturationTicks
@@ -132,17 +134,18 @@ func (m *Mesh) updateSaturation() {
 		}
 	}
 	delay := m.saturation.portDelay
-	if m.metrics.portDelay.Set(delay.Seconds()); m.heartbeat.Health.HasViewerQueue {
-		delay = max(delay-viewerQueueDelay, 0)
-	}
+	m.metrics.portDelay.Set(delay.Seconds())
+	m.saturation.hasViewerQueue.Store(m.heartbeat.Health.HasViewerQueue)
 	if previous := time.Duration(m.portDelay.Swap(int64(delay))); previous < MinPortDelay && delay >= MinPortDelay {
 		wait.Notify(m.portQueueStarts)
 	}
 }
 
-// GetPortDelay returns the standing delay that the round trips to all other nodes of the subcluster share, less
-// any viewerQueueDelay.
-func (m *Mesh) GetPortDelay() time.Duration { return time.Duration(m.portDelay.Load()) }
+// GetPortDelay returns the standing delay that the round trips to all other nodes of the subcluster share, and
+// this node's Health.HasViewerQueue.
+func (m *Mesh) GetPortDelay() (delay time.Duration, hasViewerQueue bool) {
+	return time.Duration(m.portDelay.Load()), m.saturation.hasViewerQueue.Load()
+}
 
 // WatchPortQueue returns a channel for one receiver, which is notified whenever GetPortDelay reaches MinPortDelay.
 func (m *Mesh) WatchPortQueue() <-chan struct{} { return m.portQueueStarts }

@@ -17,13 +17,14 @@ const Interval = 200 * time.Millisecond
 // Controller decides the rate limits of one node's cameras.
 type Controller struct {
 	viewpoint
-	congestion map[NodeID]Congestion
-	portDelay  time.Duration
-	isDelegate bool
-	outside    outsideState
-	scopes     map[Scope]*scopeState
-	cells      *cells
-	reports    map[NodeID]*report
+	congestion                 map[NodeID]Congestion
+	portDelay                  time.Duration
+	route                      routeFilter
+	hasViewerQueue, isDelegate bool
+	outside                    outsideState
+	scopes                     map[Scope]*scopeState
+	cells                      *cells
+	reports                    map[NodeID]*report
 	// viewerCounts has, for each node, its latest report that had any.
 	viewerCounts map[NodeID]*report
 	sentLimits   map[media.CameraID]sentLimit
@@ -76,6 +77,7 @@ func (c *Controller) Update(
 	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
 	maps.DeleteFunc(c.viewerCounts, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > viewerCountLifetime })
 	c.outside.expireReports(now)
+	c.route.observeDelay(now, c.portDelay, len(c.sentLimits) > 0)
 	c.collectEvidence(shardWait, cameras, feeds)
 	own := c.buildReport(now, cameras, feeds)
 	if c.storeReport(c.self, own); len(own.Summaries)+len(own.ViewerCounts) > 0 {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -12,16 +13,32 @@ const (
 	// portDelayThreshold is the round trip through a node's port that shows a shortage, and startPortDelay starts limits at once.
 	portDelayThreshold = 40 * time.Millisecond
 	startPortDelay     = 60 * time.Millisecond
+	// viewerQueueDelay is what a crowd's keyframes cause at a port.
+	viewerQueueDelay = 150 * time.Millisecond
 	// portCutFactor deepens a cut, because the throughput includes what is filling the queues between the nodes.
 	portCutFactor = 0.8
-	// A queue that is gone within burstDuration of such a start has not waited for the limits, which then end. Another start
-	// within burstMemory counts as a shortage all the same.
-	burstDuration = 2*Interval + Interval/2
-	burstMemory   = 2 * time.Second
+	// A delay that has not grown, and is gone within burstDuration of such a start, was a burst or a longer route. The limits then
+	// end.
+	burstDuration = growthTimeout + 2*Interval
 )
+
+// getCameraDelay returns the part of this node's port delay that limits on cameras may end.
+func (c *Controller) getCameraDelay(portDelay time.Duration, hasViewerQueue bool) time.Duration {
+	if hasViewerQueue {
+		portDelay -= viewerQueueDelay
+	}
+	return c.route.getQueueDelay(portDelay)
+}
 
 // findPortDelay returns the delay that most nodes of the scope reach.
 func (e *evidence) findPortDelay() time.Duration { return e.PortDelays.findMedian() }
+
+func (e *evidence) findLongestPortDelay() time.Duration {
+	if len(e.PortDelays) == 0 {
+		return 0
+	}
+	return time.Duration(slices.Max(e.PortDelays)) * time.Millisecond
+}
 
 func (e *evidence) hasPortQueue() bool { return e.findPortDelay() >= portDelayThreshold }
 
@@ -31,18 +48,21 @@ func (r *regulator) needsLimitsAtOnce(s *summary) bool {
 	return s.findPortDelay() >= startPortDelay+toleratedDelay && s.CameraCount >= minSampleCount
 }
 
-// endLimitsOfBurst takes a scope with limits and no congestion, and reports whether it has ended them.
-func (r *regulator) endLimitsOfBurst(now media.Instant) bool {
-	if now >= r.mayBeBurstUntil {
+// endLimitsOfBurst takes a scope with limits, and reports whether it has ended them.
+func (r *regulator) endLimitsOfBurst(now media.Instant, s *summary) bool {
+	if hasGrown(r.startDelay, s.findLongestPortDelay()) {
+		r.mayBeBurstUntil = 0
+	}
+	if now >= r.mayBeBurstUntil || r.congestedCount > 0 {
 		return false
 	}
-	*r = regulator{tolerated: r.tolerated, nextBurstAt: now.Add(burstMemory)}
+	*r = regulator{tolerated: r.tolerated}
 	return true
 }
 
-// IsUpdateDue reports whether Update should not wait for the end of the Interval, because the first limits are due. portDelay
-// is the current Topology.PortDelay.
-func (c *Controller) IsUpdateDue(portDelay time.Duration) bool {
+// IsUpdateDue reports whether Update should not wait for the end of the Interval, because the first limits are due. It takes
+// the current values of the Topology.
+func (c *Controller) IsUpdateDue(portDelay time.Duration, hasViewerQueue bool) bool {
 	if len(c.sentLimits) > 0 {
 		return false
 	}
@@ -52,5 +72,5 @@ func (c *Controller) IsUpdateDue(portDelay time.Duration) bool {
 			return true
 		}
 	}
-	return portDelay >= startPortDelay && c.portDelay < startPortDelay
+	return c.getCameraDelay(portDelay, hasViewerQueue) >= startPortDelay && c.getCameraDelay(c.portDelay, c.hasViewerQueue) < startPortDelay
 }

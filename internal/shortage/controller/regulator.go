@@ -54,8 +54,10 @@ type regulator struct {
 	busyTime, duration time.Duration
 	// deficitSince is when the limit last reached its minimum in a congested scope.
 	deficitSince media.Instant
-	// The limits end at once if the congestion does before mayBeBurstUntil. No start before nextBurstAt sets it.
-	mayBeBurstUntil, nextBurstAt media.Instant
+	// The limits end at once if the congestion does before mayBeBurstUntil.
+	mayBeBurstUntil media.Instant
+	// startDelay is the longest port delay at that start.
+	startDelay time.Duration
 }
 
 // detectShortage takes a scope that has no limits, and reports whether it has been congested for long enough.
@@ -116,8 +118,8 @@ func (r *regulator) updateLevel(current signal) (isDraining bool) {
 func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.isLimiting, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now
 	r.capacityKbps, r.busyTime, r.duration = float64(s.TotalKbps), 0, 0
-	if r.needsLimitsAtOnce(s) && now >= r.nextBurstAt {
-		r.mayBeBurstUntil = now.Add(burstDuration)
+	if r.needsLimitsAtOnce(s) {
+		r.mayBeBurstUntil, r.startDelay = now.Add(burstDuration), s.findLongestPortDelay()
 	}
 	current := s.computeSignal(minSampleCount)
 	r.level = current.computeLevel(r.tolerated)
@@ -136,8 +138,11 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	current, throughput := s.computeSignal(minSampleCount), float64(s.TotalKbps)
 	isDraining := r.updateLevel(current)
+	if r.endLimitsOfBurst(now, s) {
+		return
+	}
 	if r.updateDuration(s); r.congestedCount == 0 {
-		r.isLimiting = !r.endLimitsOfBurst(now) && r.raiseBudget(now, returnTime, &s.load)
+		r.isLimiting = r.raiseBudget(now, returnTime, &s.load)
 		return
 	}
 	if r.congestedAt = now; r.congestedCount == 1 {

@@ -132,7 +132,7 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 	c.collectFeedDelays(everything, cameras, feeds)
 	c.collectLinkDelays()
 	everything.ShardWaits.addDelay(shardWait)
-	everything.PortDelays.addDelay(c.portDelay)
+	everything.PortDelays.addDelay(c.getCameraDelay(c.portDelay, c.hasViewerQueue))
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
 	self.FeedDelays, self.ShardWaits, self.PortDelays = everything.FeedDelays, everything.ShardWaits, everything.PortDelays
 }

@@ -23,6 +23,8 @@ type Topology struct {
 	Congestion map[NodeID]Congestion
 	// PortDelay is the standing delay that the round trips to all of them share.
 	PortDelay time.Duration
+	// HasViewerQueue says that the viewers cause a queue at this node's port, and yield first.
+	HasViewerQueue bool
 	// IsDelegate is set on the one node that sends its subcluster's totals to the other subclusters.
 	IsDelegate bool
 }
@@ -30,6 +32,7 @@ type Topology struct {
 // SetTopology applies to the following updates.
 func (c *Controller) SetTopology(topology Topology) {
 	c.sites, c.congestion, c.portDelay, c.isDelegate = topology.Sites, topology.Congestion, topology.PortDelay, topology.IsDelegate
+	c.hasViewerQueue = topology.HasViewerQueue
 }
 
 // collectLinkDelays takes the round trips to other sites as the paths of their links. A congested link stalls its feeds, which
