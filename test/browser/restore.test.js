@@ -24,7 +24,7 @@ test("an administrator promotes a restored cluster and dismisses its unapplied c
   await page.getByRole("navigation", { name: "Administration" }).waitFor();
   await page.evaluate(() => location.hash = "#cluster");
   const banner = page.getByText("This restored cluster is in quarantine");
-  const change = page.getByText('Camera "Unit 211" had the name "Engine 7".');
+  const change = page.getByText("Camera \"Unit 211\" had the name \"Engine 7\".");
   await banner.waitFor();
   await change.waitFor();
   for (const [button, submit, ended] of [["Promote this cluster", "Promote", banner], ["Dismiss these changes", "Dismiss", change]]) {
