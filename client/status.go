@@ -32,6 +32,7 @@ const (
 	AlarmModemBudget    AlarmKind = "modem_budget"    // Only administrators get it.
 
 	AlarmQuarantine       AlarmKind = "quarantine"
+	AlarmClusterSplit     AlarmKind = "cluster_split"     // Only administrators get it.
 	AlarmUnappliedChanges AlarmKind = "unapplied_changes" // Only administrators get it.
 
 	AlarmArchiveError    AlarmKind = "archive_error"

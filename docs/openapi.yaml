@@ -2281,6 +2281,7 @@ components:
             - cameras_offline
             - webhook_failing
             - quarantine
+            - cluster_split
             - unapplied_changes
           type: string
         message:

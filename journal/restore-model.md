@@ -35,7 +35,10 @@ addresses, and then merged mutable rows in three variants. [restore.md](restore.
 | A record kept only the first and last time of a repeated revocation. A rotation between them lost the middle one. | `TestRandomMergesKeepTheLatestKeyAndEveryRevocation`, seed 8 | It keeps them all. |
 | A merge recorded that it had seen a user whom it did not add. A later restore of a newer backup took that marker, without a row, for a deletion. | Reading | Such a marker has a name of its own, which other histories ignore. Writing none made a late disk withdraw the row again, once the administrator had added it. |
 | The daily comparison inherited every generation. Two promoted clusters then stopped uploading what the other had, and evicted nothing. | Three seeds of `TestRandomHistoriesOfTwoClustersLoseNothing` | It inherits only older ones, as before. A promotion, a new generation and a take-over inherit all. |
-| A clone is not quarantined, so its policy in the bucket could release real holds. | Reading | A policy carries no markers and releases nothing. Only a disk of an earlier, promoted lineage does. |
+| A clone is not quarantined, so its policy in the bucket could release real holds. | Reading | A policy carries no markers of holds, and releases none. Only a disk of an earlier, promoted lineage does. |
+| A policy that lacked a retention period counted as its removal, so a second writer turned 30 days into forever. | A test by hand | A policy has the markers of the periods. |
+| `promote` on a spare host did not see the real cluster, which refuses the ID of a node that it never had. | A test by hand | It probes with the ID that `restore` uses. |
+| Two promoted clusters only paused deletion, and the alarms led to confirming that. | A test by hand | The alarm `cluster_split`, during which the last steps are refused. |
 | A drill's single sign-on checks would use the real cluster's refresh tokens again, for which providers revoke them. | Reading | A quarantined cluster makes none. |
 
 ## Options for knowing what a copy has changed

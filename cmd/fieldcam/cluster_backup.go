@@ -68,15 +68,19 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s, in quarantine:
-the cluster saves no video and deletes nothing. A drill stays so.
-1. Start %s with %s.
-2. Run "fieldcam cluster promote" here. Nodes that have their state_directory then follow.
+		steps := `2. Run "fieldcam cluster promote" here. Nodes that have their state_directory then follow.
 3. On each other node, run "fieldcam cluster join" with a new token from "fieldcam cluster token".
-4. Once all disks are back, do what the alarms of "fieldcam status" say.
+4. Once all disks are back, do what the alarms of "fieldcam status" say.`
+		if *isDrill {
+			steps = "2. Check the cameras, holds and footage. Do not promote a drill.\n3. Stop the node, and erase its state_directory and data directories."
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s, in quarantine:
+the cluster saves no video and deletes nothing.
+1. Start %s with %s.
+%s
 This administrator's API token is valid for a week, in case no earlier account is:
   %s
-`, savedAt.Format(time.RFC1123), node.Name, startHint, apiToken)
+`, savedAt.Format(time.RFC1123), node.Name, startHint, steps, apiToken)
 		return err
 	})
 }

@@ -61,15 +61,10 @@ func setRetention(in invocation, options ...client.DeletionOption) error {
 }
 
 func formatRetention(period time.Duration) string {
-	const day = timetext.Day
-	switch {
-	case period == 0:
+	if period == 0 {
 		return unlimitedRetention
-	case period%day == 0:
-		return fmt.Sprintf("%dd", period/day)
-	default:
-		return period.String()
 	}
+	return timetext.FormatRetention(period)
 }
 
 func newHoldAddCommand() *cobra.Command {

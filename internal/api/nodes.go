@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 	}
 	if isForced {
 		// A refusal must leave the node in service. Remove repeats the check, on condition that no other node leaves meanwhile.
-		if err := checkRemoval(); err != nil {
+		if err := cmp.Or(s.requireNoSplit(), checkRemoval()); err != nil {
 			return noContent{}, err
 		}
 		if err := s.Nodes.SetDraining(c.ctx, name, true); err != nil {

@@ -14,6 +14,7 @@ import (
 // Quarantine is the part of cluster.Cluster that ends a restore.
 type Quarantine interface {
 	IsQuarantined() bool
+	GetSplitNode() string
 	Promote(context.Context) error
 }
 
@@ -47,6 +48,14 @@ func (s *Server) dismissUnappliedChanges(c *call) (noContent, error) {
 func (s *Server) requirePromoted() error {
 	if s.Quarantine.IsQuarantined() {
 		return apierror.Errorf(apierror.Conflict, "%v", restore.ErrQuarantined)
+	}
+	return s.requireNoSplit()
+}
+
+// requireNoSplit refuses a step that declares the nodes of a second running cluster gone.
+func (s *Server) requireNoSplit() error {
+	if name := s.Quarantine.GetSplitNode(); name != "" {
+		return apierror.Errorf(apierror.Conflict, "node %q runs in a second cluster; stop the nodes of one of the two clusters first", name)
 	}
 	return nil
 }

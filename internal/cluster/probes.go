@@ -45,8 +45,8 @@ type prober struct {
 	refusedAsRemoved atomic.Bool
 	// restoredNode is a target of probeNodes that has answered in this round with a later lineage, or nil.
 	restoredNode atomic.Pointer[control.NodeInfo]
-	// foundSecondCluster is set if a probed node has answered in this round with a leader of another restore.
-	foundSecondCluster atomic.Bool
+	// splitNode is a probed node that has answered in this round with a leader of another restore, or nil.
+	splitNode atomic.Pointer[control.NodeInfo]
 
 	mutex sync.Mutex // A leaf lock.
 	// received holds the statuses in the requests since the last round.
@@ -173,7 +173,7 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 					p.restoredNode.Store(&target)
 				}
 				if lineage != ownLineage && status.View.HasLeader {
-					p.foundSecondCluster.Store(true)
+					p.splitNode.Store(&target)
 				}
 			}
 		})
@@ -218,7 +218,7 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 	if ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
 	} else if ok && refusal.StatusCode == http.StatusConflict {
-		p.foundSecondCluster.Store(true)
+		p.splitNode.Store(&target)
 		p.mutex.Lock()
 		p.collision = err
 		p.mutex.Unlock()

@@ -47,6 +47,31 @@ func TestPromotionIsRefusedWhileTheOldClusterHasAQuorum(t *testing.T) {
 	assert.Empty(t, live[0].getValue(pauseKey), "a drill paused the real cluster's deletion")
 }
 
+func TestPromotionOnASpareHostIsRefusedWhileAnotherClusterRuns(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	live, drill := c.nodes[0], c.configureNode("")
+	backupFile := live.writeBackup()
+	live.stop()
+	drill.startDrill(backupFile)
+	live.start()
+	live.putValue("key", "the voter has a quorum")
+	require.ErrorIs(t, drill.Promote(t.Context()), restore.ErrPromotionRefused)
+	require.ErrorIs(t, Promote(t.Context(), drill.config), restore.ErrPromotionRefused)
+
+	drill.stop()
+	live.stop()
+	live.startDrill(backupFile)
+	drill.start()
+	require.NoError(t, live.Promote(t.Context()), "a quarantined cluster prevents no promotion")
+	require.ErrorIs(t, drill.Promote(t.Context()), restore.ErrPromotionRefused)
+}
+
+func TestRestoreWithoutAFileOnAnEmptyHostAsksForABackup(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, startTestCluster(t, 1).configureNode("").restoreInQuarantine("", false), "pass a backup file")
+}
+
 func TestDrillOnAHostOfTheClusterReleasesNoHoldAndKeepsTheRealCopy(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 2)

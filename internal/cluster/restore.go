@@ -99,7 +99,9 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 
 func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) (statedir.State, error) {
 	local, localErr := readOwnState(directory.Path())
-	if options.BackupFile == "" {
+	if options.BackupFile == "" && errors.Is(localErr, errNoState) {
+		return local, fmt.Errorf("%q holds no state to restore; pass a backup file, or run this on a node that has its state_directory", directory.Path())
+	} else if options.BackupFile == "" {
 		return local, localErr
 	}
 	backup, err := statedir.LoadBackup(options.BackupFile, options.Identities...)

@@ -16,7 +16,6 @@ import (
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
-	"example.com/fieldcam/internal/restore"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -44,6 +43,8 @@ type supervisor struct {
 	leaveFork func(context.Context, map[control.NodeID]voters.Status) error
 	// copyFrom is Cluster.copyFrom.
 	copyFrom func(ctx context.Context, address string) error
+	// splitSeenAt is the last round in which this node found a second cluster or was not the leader.
+	splitSeenAt time.Time
 	// listedLineage is the last lineage in which a round has found this node's row.
 	listedLineage member.Lineage
 	// settled is true while etcd has a leader and a complete set of voters.
@@ -122,7 +123,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	if err := s.leaveFork(ctx, heard); err != nil {
 		return false, err
 	}
-	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx), s.pauseDeletionIfSplit(ctx))
+	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx), s.recordSplit(ctx))
 	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
 	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
@@ -211,17 +212,6 @@ func (s *supervisor) followRestore(ctx context.Context) error {
 	}
 	s.logger.Warn("following a restore", "restored_node", restored.Name)
 	return s.copyFrom(ctx, restored.ControlAddress)
-}
-
-// pauseDeletionIfSplit pauses deletion while a node of this cluster's table runs in a second cluster, whose holds this one lacks.
-func (s *supervisor) pauseDeletionIfSplit(ctx context.Context) error {
-	if !s.prober.foundSecondCluster.Swap(false) || !s.store.endpoints.hasQuorum() || s.store.mirror.Lookup(control.RestoreSchema.Prefix).Exists() {
-		return nil
-	}
-	s.logger.Warn("pausing deletion, because a restore has split this cluster's nodes into two clusters")
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	return restore.PauseDeletion(ctx, s.store.commitOps)
 }
 
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a

@@ -59,7 +59,9 @@ var MergeCameras = cameraSchema.NewMergeFunc(func(m *control.Merge[Camera]) {
 		m.ListUnapplied("Camera %q was deleted.", current.Name)
 	case other == nil || current == nil && m.IsQuarantined:
 	case current == nil:
-		m.Current = other
+		if m.Current = other; m.IsPolicy {
+			m.ListUnapplied("Camera %q got a stream key, which the archive lacks. Unless a disk brings it back, rotate it.", other.Name)
+		}
 	case current.isPlaceholder() && !m.IsQuarantined:
 		group := other.Group
 		other.Group, m.Current = current.Group, other
@@ -74,10 +76,12 @@ var MergeCameras = cameraSchema.NewMergeFunc(func(m *control.Merge[Camera]) {
 		if other.Name != current.Name && (other.RenamedAt >= current.RenamedAt || other.CreatedAt != current.CreatedAt) {
 			m.ListUnapplied("Camera %q had the name %q.", current.Name, other.Name)
 		}
-		if other.ExternalID != current.ExternalID {
+		if m.IsEarlier && other.ExternalID == "" && current.ExternalID != "" {
+			m.ListUnapplied("Camera %q no longer had the external ID %q.", current.Name, current.ExternalID)
+		} else if m.IsEarlier && other.ExternalID != current.ExternalID {
 			m.ListUnapplied("Camera %q had the external ID %q.", current.Name, other.ExternalID)
 		}
-		if other.Source != nil && current.Source != nil && other.Source.URL != current.Source.URL {
+		if m.IsEarlier && other.Source != nil && current.Source != nil && other.Source.URL != current.Source.URL {
 			m.ListUnapplied("Camera %q had another source URL.", current.Name)
 		}
 		leftTimes := maps.Collect(maps.All(other.FormerGroups))

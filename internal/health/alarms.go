@@ -36,7 +36,7 @@ var AlarmKinds = []client.AlarmKind{
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
 	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmGatewayDown, client.AlarmLinkCut,
 	client.AlarmGatewayCopied, client.AlarmCamerasOffline, client.AlarmWebhookFailing,
-	client.AlarmQuarantine, client.AlarmUnappliedChanges,
+	client.AlarmQuarantine, client.AlarmClusterSplit, client.AlarmUnappliedChanges,
 }
 
 type alarmList []client.Alarm

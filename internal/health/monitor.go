@@ -40,8 +40,9 @@ type Config struct {
 	HasQuorum func() bool
 	// DescribeRecovery returns the sentences that tell an operator how to regain the quorum.
 	DescribeRecovery func() string
-	// IsQuarantined and CountUnappliedChanges may be nil.
+	// IsQuarantined, GetSplitNode and CountUnappliedChanges may be nil.
 	IsQuarantined         func() bool
+	GetSplitNode          func() string
 	CountUnappliedChanges func() int
 	// Health returns what this node reports in its heartbeats.
 	Health    func() mesh.Health

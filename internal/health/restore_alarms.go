@@ -20,6 +20,11 @@ func (m *Monitor) addRestoreSteps(alarms *alarmList, role auth.Role) {
 		client.AlarmNotSaving, "Frames are not being saved until the cluster is promoted.")
 	alarms.add(m.isQuarantined(), client.AlarmQuarantine, "This restored cluster is in quarantine: no video is saved, and cameras keep "+
 		`their footage until their spools are full. Unless it is a drill, an administrator must run "fieldcam cluster promote".`)
+	if role == auth.RoleAdministrator && m.config.GetSplitNode != nil {
+		name := m.config.GetSplitNode()
+		alarms.add(name != "", client.AlarmClusterSplit, "A restore has split the cluster: %s runs in a second one. Stop the nodes of one of the two, "+
+			"delete control/ in their state_directory, and join them to the other.", name)
+	}
 	if role == auth.RoleAdministrator && m.config.CountUnappliedChanges != nil {
 		count := m.config.CountUnappliedChanges()
 		alarms.add(count > 0, client.AlarmUnappliedChanges, `The restore has not applied %s made after the backup. Run "fieldcam cluster changes".`,

@@ -37,7 +37,7 @@ func (n *node) buildAPI() error {
 	n.health = health.New(health.Config{
 		Mesh: n.mesh, Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum, DescribeRecovery: n.cluster.DescribeRecovery, Health: n.getHealth,
 		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
-		IsQuarantined: n.cluster.IsQuarantined, CountUnappliedChanges: unappliedChanges.Count,
+		IsQuarantined: n.cluster.IsQuarantined, GetSplitNode: n.cluster.GetSplitNode, CountUnappliedChanges: unappliedChanges.Count,
 		Logger: n.logger, Registerer: n.registry,
 	})
 	whepServer, err := n.buildWHEP()

@@ -56,7 +56,7 @@ func TestDrillChangesNoRuleOfALaterRestore(t *testing.T) {
 	require.Equal(t, expected[:1], restored.nodes[0].ListRetention())
 	unapplied := restore.NewUnappliedChanges(restored.control)
 	defer unapplied.Close()
-	require.Equal(t, []string{`Group "odd" had the shorter retention period of 36500 days (3153600000 s).`}, unapplied.ListDescriptions())
+	require.Equal(t, []string{`Group "odd" had the shorter retention period of 36500d.`}, unapplied.ListDescriptions())
 }
 
 func TestDrillCannotTakeOverTheArchive(t *testing.T) {

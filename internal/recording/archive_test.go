@@ -445,7 +445,7 @@ func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testi
 	hold, err := original.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(0, 50)})
 	require.NoError(t, err)
 	longRule := retention.Rule{Group: "even", Period: 100 * 365 * day}
-	original.commitOps(control.Put("cameras/3", []byte("added later")), retention.RuleSchema.PutOp("even", longRule))
+	original.commitOps(control.Put("cameras/3", []byte("added later")), retention.RuleSchema.PutOp("even", longRule), retention.RuleSchema.DeleteOp("odd"))
 	original.storeFrames(slices.Concat(held.Frames(0, 50), storetest.NewStream(3).Frames(0, 50)), 0, 1)
 	original.enableArchive(shared, 0, 1)
 	original.evictAll()

@@ -71,11 +71,15 @@ func (r Rules) MergeState(ctx context.Context, store control.Store, snapshot con
 	})
 }
 
-// MergePolicy commits the facts of entries, which have no change markers, and are all that another history has under completePrefix.
+// MergePolicy commits the facts of entries, which include all rows and change markers that another history has under completePrefix.
 func (r Rules) MergePolicy(ctx context.Context, store control.Store, entries []control.Entry, completePrefix string) error {
 	other := newState(control.Update{Entries: entries})
+	for _, entry := range entries {
+		other.revision = max(other.revision, entry.Revision)
+	}
 	other.isPolicy = true
 	return r.commitPlans(ctx, store, func(p *plan) error {
+		other.revision = max(other.revision, p.current.untracked.After+1) // An earlier release's deletion leaves no revision.
 		keys := slices.DeleteFunc(slices.Collect(maps.Keys(p.current.entries)), func(key string) bool { return !strings.HasPrefix(key, completePrefix) })
 		return r.planKeys(p, other, slices.AppendSeq(keys, maps.Keys(other.entries)))
 	})
@@ -98,8 +102,8 @@ func (r Rules) planKeys(p *plan, other *state, keys []string) error {
 		}
 		version := p.current.findUnmergedVersion(other, key)
 		value, unapplied, err := rule.Merge(entry, otherEntry, control.MergeContext{
-			IsChanged: version != "" || other.isPolicy, WasDeleted: p.current.hasDeleted(key), IsQuarantined: other.isQuarantined,
-			IsEarlier: !other.isPolicy && p.current.revision.HasLaterLineageThan(other.revision),
+			IsChanged: version != "", WasDeleted: p.current.hasDeleted(key), IsQuarantined: other.isQuarantined,
+			IsEarlier: p.current.revision.HasLaterLineageThan(other.revision), IsPolicy: other.isPolicy,
 		})
 		if err != nil {
 			return fmt.Errorf("merge key %q: %w", key, err)

@@ -71,3 +71,35 @@ func TestMergeWithdrawsGrantsListsTheOthersAndPausesDeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestPolicyRemovesOnlyTheRowsThatItsHistoryHasDeleted(t *testing.T) {
+	for name, isTracked := range map[string]bool{"with markers": true, "of an earlier release": false} {
+		t.Run(name, func(t *testing.T) {
+			schema, original := grantSchema, controltest.NewStore()
+			if !isTracked {
+				schema.Tracking = 0
+			}
+			restored := restoreBackup(t, commitOps(t, original, schema.PutOp("kept", "saved"), schema.PutOp("deleted", "saved")))
+			commitOps(t, restored, grantSchema.PutOp("new", "after the restore"))
+			policy := commitOps(t, original, schema.DeleteOp("deleted")).Entries
+			require.NoError(t, testRules.MergePolicy(t.Context(), restored, policy, schema.Prefix))
+			require.Equal(t, []string{"kept", "new"}, listKeys(restored, schema.Prefix))
+		})
+	}
+}
+
+func TestLaterRestoreListsADismissedChangeThatWasMadeAgain(t *testing.T) {
+	original := controltest.NewStore()
+	first := restoreBackup(t, commitOps(t, original, grantSchema.PutOp("kept", "saved")))
+	require.NoError(t, testRules.MergeState(t.Context(), first, commitOps(t, original, grantSchema.PutOp("added", "once"))))
+	unapplied := NewUnappliedChanges(first)
+	defer unapplied.Close()
+	_, err := unapplied.Dismiss(t.Context())
+	require.NoError(t, err)
+
+	second := restoreBackup(t, commitOps(t, first, control.SeedSchema.PutOp(listKeys(first, control.SeedSchema.Prefix)[0], control.Seed{IsSeed: true})))
+	require.NoError(t, testRules.MergeState(t.Context(), second, commitOps(t, first, grantSchema.PutOp("added", "again"))))
+	relisted := NewUnappliedChanges(second)
+	defer relisted.Close()
+	require.Equal(t, []string{`Grant "added" was added.`}, relisted.ListDescriptions())
+}

@@ -124,7 +124,7 @@ func (r Rules) BuildSeed(saved control.Update, savedAt time.Time, first control.
 				return nil, fmt.Errorf("restore key %q: %w", entry.Key, err)
 			}
 		}
-		if entry.Value != nil && IsCopied(entry.Key) && !strings.HasPrefix(entry.Key, "cluster/") && !strings.HasPrefix(entry.Key, control.SeedSchema.Prefix) {
+		if entry.Value != nil && !isDismissedChange(entry) && IsCopied(entry.Key) && !strings.HasPrefix(entry.Key, "cluster/") && !strings.HasPrefix(entry.Key, control.SeedSchema.Prefix) {
 			ops = append(ops, control.Put(entry.Key, entry.Value))
 		}
 	}

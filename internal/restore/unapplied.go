@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -18,6 +20,11 @@ var unappliedSchema = control.Schema[unappliedChange]{Prefix: "restore/unapplied
 
 func newUnappliedOp(description string) control.Op {
 	return unappliedSchema.PutOp(hashText(description), unappliedChange{description}).IfRevision(0)
+}
+
+// isDismissedChange selects the rows that a restore drops, since the same change may have been made again.
+func isDismissedChange(entry control.Entry) bool {
+	return strings.HasPrefix(entry.Key, unappliedSchema.Prefix) && bytes.Equal(entry.Value, unappliedSchema.PutOp("", unappliedChange{}).Value)
 }
 
 // UnappliedChanges caches the changes that merges have listed.

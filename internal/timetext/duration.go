@@ -115,3 +115,11 @@ func parseSpan(text string) (span, error) {
 	}
 	return span{months: int(months), fixed: time.Duration(math.Round(nanoseconds))}, nil
 }
+
+// FormatRetention returns a positive period in a form that ParseRetention accepts.
+func FormatRetention(period time.Duration) string {
+	if period%Day == 0 {
+		return fmt.Sprintf("%dd", period/Day)
+	}
+	return period.String()
+}

@@ -121,6 +121,34 @@ func TestRestoreTokenAdministersAClusterWhoseAdministratorWasReplacedAfterTheBac
 	waitForAuditEvent(t, restorer, client.AuditFilter{Action: "cluster.dismiss", Text: "1 change"})
 }
 
+func TestTwoPromotedRestoresShowTheSplitAndRefuseTheLastStepsUntilOneStops(t *testing.T) {
+	t.Parallel()
+	f := &archiveFixture{fixture: newFixture(t, localcluster.Options{NodeCount: 2})}
+	w := f.newWorkstation(t)
+	f.stopNodes(t)
+	for index, node := range f.Nodes() {
+		w.runCommand("cluster restore --config " + node.ConfigFile)
+		require.NoError(t, f.Restart(index, localcluster.DiskKeep))
+		w.runCommand("cluster promote --config " + node.ConfigFile)
+		require.NoError(t, f.Kill(index))
+	}
+	hasSplitAlarm := func(expected bool) bool {
+		alarms, err := f.admin.GetAlarms(t.Context())
+		return err == nil && expected == slices.ContainsFunc(alarms.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmClusterSplit })
+	}
+	// A node that has no quorum yet would follow a later lineage.
+	require.NoError(t, f.Restart(0, localcluster.DiskKeep))
+	waitUntil(t, "the first cluster commits", func() bool { return f.admin.DismissUnappliedChanges(t.Context()) == nil })
+	require.NoError(t, f.Restart(1, localcluster.DiskKeep))
+	waitUntil(t, "the alarm is raised", func() bool { return hasSplitAlarm(true) })
+	w.requireFailure("retention confirm --yes", "second cluster")
+	w.requireFailure("node remove --force --yes "+f.Nodes()[1].Name, "second cluster")
+
+	require.NoError(t, f.Kill(1))
+	waitUntil(t, "the alarm ends", func() bool { return hasSplitAlarm(false) })
+	w.runCommand("retention confirm --yes")
+}
+
 func TestObjectThatAwaitsItsDeletionIsHiddenUntilAHoldCoversIt(t *testing.T) {
 	t.Parallel()
 	f := startArchivedCluster(t)

@@ -36,9 +36,9 @@ func (d *Driver) ExchangePolicy(ctx context.Context) (mergeErr error) {
 	return errors.Join(mergeErr, d.archive.SavePolicy(ctx, entries))
 }
 
-// listPolicyPrefixes has the rules first, as readPolicyInputs reads them.
+// listPolicyPrefixes has the rules first, as readPolicyInputs reads them. Their markers precede them, so that none is saved without its change.
 func (d *Driver) listPolicyPrefixes() []string {
-	return []string{retention.RuleSchema.Prefix, retention.HoldSchema.Prefix, d.config.Settings.CameraPrefix}
+	return []string{control.ChangeMarkerPrefix + retention.RuleSchema.Prefix, retention.RuleSchema.Prefix, retention.HoldSchema.Prefix, d.config.Settings.CameraPrefix}
 }
 
 func (d *Driver) listPolicyEntries(ctx context.Context) (entries []control.Entry, err error) {

@@ -43,6 +43,8 @@ type MergeContext struct {
 	WasDeleted bool
 	// IsEarlier is set if the other history has an earlier lineage, and IsQuarantined if it was never promoted.
 	IsEarlier, IsQuarantined bool
+	// IsPolicy is set if the rows are from the archive, which has only holds, retention rules and cameras.
+	IsPolicy bool
 }
 
 // MergeFunc returns the value of a key once it has the facts of another history, or nil for no row. Either entry may not exist.

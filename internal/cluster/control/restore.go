@@ -12,6 +12,8 @@ type Restore struct {
 	StateSavedAt time.Time `json:"state_saved_at"`
 	// IsQuarantined is set in a Seed until the cluster is promoted. Earlier releases set it for a declared drill.
 	IsQuarantined bool `json:"drill,omitempty"`
+	// SplitNode names a node of the table while it runs in a second cluster.
+	SplitNode string `json:"split_node,omitempty"`
 }
 
 // RestoreSchema has at most one row, whose name is empty.

@@ -43,7 +43,8 @@ const deletionMargin = 250 * time.Millisecond
 func (s *Service) describeDeletionPause(checkpoint clockCheckpoint) string {
 	switch {
 	case s.HasUnconfirmedRestore():
-		return "Deletion of expired footage is paused because the cluster was restored from a backup or rolled back, or another cluster has written to its archive."
+		return "Deletion of expired footage is paused because the cluster was restored, rolled back or split, or another cluster has written to its archive. " +
+			`Once all disks are back and the holds and periods are right, run "fieldcam retention confirm".`
 	case checkpoint.SteppedTo != 0:
 		return fmt.Sprintf("Deletion of expired footage is paused because cluster time jumped from %v to %v, or no node ran with a quorum in between.",
 			checkpoint.Time.Time().Format(time.RFC3339), checkpoint.SteppedTo.Time().Format(time.RFC3339))

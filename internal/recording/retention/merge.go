@@ -5,6 +5,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/timetext"
 )
 
 // MergeHolds adds each hold that this history has not released. Only an earlier, promoted lineage releases one: any other may be a test.
@@ -27,7 +28,7 @@ var MergeRules = RuleSchema.NewMergeFunc(func(m *control.Merge[Rule]) {
 	case m.Other == nil || m.Current != nil && m.Other.Period >= m.Current.Period:
 		m.Current = m.Other
 	default:
-		m.ListUnapplied("Group %q had the shorter retention period of %.5g days (%.0f s).", m.Name, m.Other.Period.Hours()/24, m.Other.Period.Seconds())
+		m.ListUnapplied("Group %q had the shorter retention period of %s.", m.Name, timetext.FormatRetention(m.Other.Period))
 	}
 })
 
