@@ -86,10 +86,10 @@ The goal was under half, and it is missed. `wc -l` of the files that exist only 
 
 | part | before | after |
 | --- | --- | --- |
-| Deciding which history counts, and merging | 1,842 | 1,045 |
-| The command, lineages, forks, the copies on disks and in the bucket, placeholders, skipping counters | 1,085 | 1,020 |
-| New: quarantine and promotion, the list of changes with its API, the delay of deletions | | 290 |
-| Total | 2,927 | 2,355 |
+| Deciding which history counts, and merging | 1,842 | 1,074 |
+| The command, lineages, forks, the copies on disks and in the bucket, placeholders, skipping counters | 1,085 | 1,022 |
+| New: quarantine and promotion, the list of changes with its API, the delay of deletions, the alarms, webhooks | | 398 |
+| Total | 2,927 | 2,494 |
 
 The first row was `cluster/{history,history_aliases,merge,merge_plan,merge_nodes,origins,drill,tombstones}.go`, `bootstrap/{rules,footage_rules}.go`, `fleet/{restore,drill}.go`,
 `auth/merge.go`, `record/merge.go`, `recording/{restore_rules,archive_policy}.go`, `archive/sole_writer.go` and `node/installation*.go`. It is now `restore/{merge,nodes,state}.go`, each
