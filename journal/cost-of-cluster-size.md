@@ -25,3 +25,5 @@ The cost after the fault weighs as much as the steady one, which the first analy
 
 Every node still had links to all 59 others, although fan-out needs only 16 outside the subcluster. The wrong guess was the viewers' second connections. It was about six stray datagrams a second,
 from agents that probe their addresses in other subclusters: each opens links to three members for 30 s. A shorter idle timeout would replace heartbeats by TLS handshakes, so such a link now stays open and goes quiet.
+
+The run is repeated with these changes, and with spare hosts: those that lose the most time in a probe of 6 s stay unused.
