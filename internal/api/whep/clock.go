@@ -13,8 +13,8 @@ const (
 	maxLag = 5 * time.Second
 )
 
-// presentationClock gives frames the intervals of their capture, but never a time ahead of their sending. A player therefore
-// passes through a join's cached GOP at once, where it would otherwise keep that GOP's age as its delay. The zero value has dated no frame.
+// presentationClock gives frames the intervals of their capture, but never a time ahead of their sending. A join's
+// cached GOP therefore neither delays a player nor misleads its jitter buffer: see journal/whep.md. The zero value has dated no frame.
 type presentationClock struct {
 	// origin is the presentation time that is dated zero.
 	origin   media.Timestamp
