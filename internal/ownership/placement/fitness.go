@@ -190,7 +190,8 @@ func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Ur
 	owner, cause := current.Owner, current.Replica
 	penalty := getUrgentPenalty(current.Replica, urgency)
 	switch {
-	case owner.IsOnlySlow() && urgency != UrgencyIdle && penalty <= penaltyStalling: // The owner needs a successor.
+	// The owner needs a successor, or soon will. A new replica costs the camera nothing, and a takeover by one that stalls a second takeover.
+	case (owner.IsOnlySlow() && urgency != UrgencyIdle || owner.isUnsteady && urgency == UrgencyWatched) && penalty <= penaltyStalling:
 		cause, penalty = owner, current.Replica.getArrivalPenalty()
 	case penalty == penaltyStalling && current.Standby != nil && current.Standby.Penalty() == 0: // Either one accepts a frame.
 		penalty = 0
@@ -204,6 +205,9 @@ func (v *View) planNewReplica(camera media.CameraID, current Members, urgency Ur
 	}
 	if standby := current.Standby; standby != nil && urgency == UrgencyWatched && standby.PartnerPenalty(owner) <= best.PartnerPenalty(owner) {
 		best = standby
+	}
+	if cause.Penalty() == 0 && penalty == penaltyStalling && !best.hasRoom() {
+		return HandOver{}
 	}
 	next := v.ReplaceReplica(camera, current, best)
 	return newHandOver(next, getMoveTime(cause, best, urgency))

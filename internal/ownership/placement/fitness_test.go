@@ -109,3 +109,15 @@ func TestWatchedCameraLeavesForANodeThatPausesAsMuchOnlyAfterLastingDegradation(
 		assert.Equal(t, expectedDelay, max(next.DueAt.Sub(now), 0), "replicaPauseMs=%d", replicaPauseMs)
 	}
 }
+
+func TestWatchedCameraOfAnOwnerThatBeginsToPauseGetsASteadyReplica(t *testing.T) {
+	for usedMillicores, expected := range map[uint32]bool{100: true, 900: false} {
+		view := NewView(mesh.Member{Node: 1, Process: 1})
+		observeNodes(view, 0, make([]string, 5), []mesh.Health{{}, {Stalling: true}, {}, {}, {}})
+		steady := mesh.Load{UsedMillicores: usedMillicores, Millicores: 1000}
+		view.ApplyLoads(map[mesh.NodeID]mesh.Load{1: {PauseMs: 100}, 2: {PauseMs: 900}, 3: steady, 4: steady, 5: steady})
+		current := Members{view.Node(1), view.Node(2), view.Node(3)}
+		assert.Nil(t, view.PlanHandOver(1, current, UrgencyStreaming, true).Owner)
+		assert.Equal(t, expected, view.PlanHandOver(1, current, UrgencyWatched, true).Replica == view.Node(3), "usedMillicores=%d", usedMillicores)
+	}
+}
