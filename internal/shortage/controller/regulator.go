@@ -84,12 +84,12 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	delay := max(s.UplinkDelays.findSharedDelay(minSampleCount), s.FeedDelays.findSharedDelay(minSampleCount))
 	isQueueing := max(current[lossIndex], current[shardWaitIndex]) > max(1, r.level/steadyFactor) || delay > r.delay+r.delay/minGrowthDivisor
 	// The queue of a link between sites fills within one interval, and TCP hides its loss.
-	isQueueing = isQueueing || scope.Kind == KindSiteLink && current[uplinkDelayIndex] > 1
+	isQueueing = isQueueing || current[spreadRiseIndex] > 1 || scope.Kind == KindSiteLink && current[uplinkDelayIndex] > 1
 	r.delay = delay
 	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
-	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU() || s.hasPortQueue() || scope.Kind == KindSiteLink
+	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex], current[spreadRiseIndex]) <= 1 || s.lacksCPU() || s.hasPortQueue() || scope.Kind == KindSiteLink
 	if r.needsLimitsAtOnce(s) {
 		r.congestedCount = startIntervalCount
 		return true

@@ -49,7 +49,8 @@ type report struct {
 // scopeState is what a node keeps of one scope.
 type scopeState struct {
 	regulator
-	own evidence
+	own    evidence
+	spread spreadMeter
 	// gapRatio, in gaps per packet, is a moving average over gapSampleCount intervals with no limits.
 	gapRatio       float64
 	gapSampleCount int
@@ -128,6 +129,9 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 				c.getScope(site).own.addPath(path, maxGapCount)
 			}
 		}
+	}
+	for scope, state := range c.scopes {
+		state.spread.addRise(scope, &state.own, state.isLimiting)
 	}
 	c.collectFeedDelays(everything, cameras, feeds)
 	c.collectLinkDelays()

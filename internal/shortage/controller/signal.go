@@ -86,6 +86,8 @@ type evidence struct {
 	HasBacklog bool `cbor:"9,keyasint,omitempty"`
 	// PortDelays has a sample for each node: its Topology.PortDelay.
 	PortDelays delaySamples `cbor:"10,keyasint,omitempty"`
+	// SpreadRises has a sample of a spreadMeter for each node that has enough paths.
+	SpreadRises delaySamples `cbor:"24,keyasint,omitempty"`
 }
 
 func (e *evidence) addPath(path *Path, maxGapCount int) {
@@ -103,6 +105,7 @@ func (e *evidence) addEvidence(other *evidence) {
 	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
 	e.ShardWaits = append(e.ShardWaits, other.ShardWaits...)
 	e.PortDelays = append(e.PortDelays, other.PortDelays...)
+	e.SpreadRises = append(e.SpreadRises, other.SpreadRises...)
 	e.HasBacklog = e.HasBacklog || other.HasBacklog
 	e.PathCount += other.PathCount
 	e.LossyPathCount += other.LossyPathCount
@@ -124,8 +127,8 @@ func (e *evidence) hasLossOnlyIn(part *evidence) bool {
 	return unaffectedDivisor*otherExcess/max(float64(e.PacketCount)-float64(part.PacketCount), 1) < e.computeExcessLoss()
 }
 
-// signal holds a scope's uplink delay, loss, feed delay, shard wait and port delay, each as a multiple of its threshold.
-type signal [5]float64
+// signal holds a scope's uplink delay, loss, feed delay, shard wait, port delay and rise of the spread, each as a multiple of its threshold.
+type signal [6]float64
 
 // The indexes of a signal.
 const (
@@ -134,6 +137,7 @@ const (
 	feedDelayIndex
 	shardWaitIndex
 	portDelayIndex
+	spreadRiseIndex
 )
 
 // computeSignal leaves out each part that has fewer than minCount samples.
@@ -142,6 +146,7 @@ func (e *evidence) computeSignal(minCount int) (s signal) {
 	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
 	s[shardWaitIndex] = float64(e.ShardWaits.findSharedDelay(1)) / float64(feedDelayThreshold)
 	s[portDelayIndex] = float64(e.findPortDelay()) / float64(portDelayThreshold)
+	s[spreadRiseIndex] = float64(e.SpreadRises.findMedian()) / float64(spreadRiseThreshold)
 	if int(e.LossyPathCount) >= minCount {
 		// Independent gaps are a Poisson process, whose variance equals its mean.
 		expected := float64(e.ExpectedGapCount)
@@ -162,6 +167,7 @@ func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal
 		spread = max(harmlessDelay, spread)
 	}
 	s[feedDelayIndex] -= float64(spread) / float64(feedDelayThreshold)
+	s[spreadRiseIndex] -= float64(harmlessSpreadRise) / float64(spreadRiseThreshold)
 	s[shardWaitIndex] -= float64(harmlessDelay) / float64(feedDelayThreshold)
 	return s
 }
