@@ -80,14 +80,22 @@ func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nod
 	return nodes, meanTraffic
 }
 
-// updateBalancing reports whether traffic should move. A node that has just arrived or recovered lacks load for a known reason,
-// so it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
+// getArrivalTime returns when the node last became able to take traffic.
+func (n *Node) getArrivalTime() media.Instant { return max(n.TrustedAt(), n.fitSince) }
+
+// updateBalancing reports whether traffic should move. A node that has just arrived or recovered, after the others, lacks load for a known
+// reason, so it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
 func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, slack float64) bool {
 	if !slices.ContainsFunc(nodes, func(node nodeLoad) bool { return node.load+slack < minLoad || node.load-slack > maxLoad }) {
 		p.balancedAt = now
 	}
+	firstArrivedAt := media.Never
+	for _, node := range nodes {
+		firstArrivedAt = min(firstArrivedAt, node.getArrivalTime())
+	}
 	hasEmptyNewcomer := slices.ContainsFunc(nodes, func(node nodeLoad) bool {
-		return node.load+slack < minLoad && now.Sub(max(node.TrustedAt(), node.fitSince)) < imbalanceDuration
+		arrivedAt := node.getArrivalTime()
+		return node.load+slack < minLoad && now.Sub(arrivedAt) < imbalanceDuration && arrivedAt.Sub(firstArrivedAt) > StableDuration
 	})
 	compareLoads := func(a, b nodeLoad) int { return cmp.Compare(a.load, b.load) }
 	switch {

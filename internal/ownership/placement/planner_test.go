@@ -211,3 +211,13 @@ func TestPlanAsksForEnoughFeedsToMoveAVideoWall(t *testing.T) {
 	}
 	assert.GreaterOrEqual(t, 2*largestAmount, 30.0, "a viewer moves if half of its feeds are asked for")
 }
+
+func TestNodesThatStartTogetherIgnoreABriefImbalance(t *testing.T) {
+	m := newLoadModel(3, 300, 0)
+	for index, node := range m.nodes {
+		node.view = NewView(mesh.Member{Node: mesh.NodeID(index + 1), Process: 1})
+	}
+	m.nodes[0].extraMillicores, m.nodes[1].extraMillicores = 600, 600
+	m.runFor(40 * time.Second)
+	assert.Zero(t, m.moveCount)
+}
