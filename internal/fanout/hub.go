@@ -112,6 +112,11 @@ func New(config Config) (*Hub, error) {
 // pictures, frames that it already has, and frames of an epoch that is known to have ended. A member
 // that is being promoted also publishes the frames that it accepted in epoch, just before the new route.
 func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
+	h.publishFrame(epoch, epoch, &delivery)
+}
+
+// publishFrame is Publish under the route of epoch, for a frame that viewers get under frameEpoch.
+func (h *Hub) publishFrame(epoch, frameEpoch media.Epoch, delivery *media.Delivery) {
 	if !delivery.Live || delivery.IsDamaged() {
 		return
 	}
@@ -129,7 +134,7 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 			s.clearCache(series) // The history has the frames that this cache left out, and all that followed.
 		}
 	}
-	s.appendEntry(newEntry(now, epoch, &delivery))
+	s.appendEntry(newEntry(now, frameEpoch, delivery))
 }
 
 // SetConnected records whether camera's agent is in contact with this node, its owner.

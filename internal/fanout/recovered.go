@@ -2,11 +2,11 @@ package fanout
 
 import "example.com/fieldcam/internal/media"
 
-// PublishRecovered is Publish for a frame that a member accepted before epoch, which this node owns. It does not start that
-// epoch, so a promoted member's history is cached before SetMembers names this node to the subscribers.
-func (h *Hub) PublishRecovered(epoch media.Epoch, delivery media.Delivery) {
+// PublishRecovered is Publish for a frame that a member accepted in acceptedEpoch or before, on a node that owns the camera or is about
+// to. It starts no epoch, so a promoted member's history is cached before SetMembers names this node to the subscribers.
+func (h *Hub) PublishRecovered(acceptedEpoch media.Epoch, delivery media.Delivery) {
 	s := h.lockStream(delivery.Camera)
-	epoch = min(epoch, s.epoch)
+	epoch := s.epoch
 	s.mutex.Unlock()
-	h.Publish(epoch, delivery)
+	h.publishFrame(epoch, min(acceptedEpoch, epoch), &delivery)
 }

@@ -60,7 +60,7 @@ const (
 	PublicationReleased PublicationKind = iota
 	// PublicationAccepted is on that follower, which may lack earlier frames or get them twice.
 	PublicationAccepted
-	// PublicationRecovered is on a new owner, of a frame that a follower accepted under an earlier epoch.
+	// PublicationRecovered is on a new owner, of a frame that a follower accepted under Publication.Epoch or an earlier one.
 	PublicationRecovered
 )
 

@@ -72,7 +72,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 		r.retainExtent(s, accepted, len(m.entries))
 		clear(accepted)
 		r.acceptedFrames = accepted
-		s.lastFrameAt, s.departedReporter = now, mesh.Member{}
+		s.lastFrameAt, s.departedReporter, s.acceptedEpoch = now, mesh.Member{}, s.record.Epoch
 		setStatusField(r, s, &s.IsActive, true)
 		r.sendAcceptance(s)
 	}

@@ -125,13 +125,13 @@ func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
 	r.memory.historyBytes += h.bytes - previousBytes
 }
 
-// publishHistory passes the retained frames to the fan-out of a process that is about to own epoch.
-func (r *Replicator) publishHistory(s *stream, epoch media.Epoch) {
+// publishHistory passes the retained frames to the fan-out of a process that is about to own the camera.
+func (r *Replicator) publishHistory(s *stream) {
 	for _, series := range media.SeriesByPriority {
 		s.lastPublished[series] = s.histories[series].getLastSequence()
 		for _, frame := range s.histories[series].frames.Items() {
 			frame.RetainedBytes = uint32(frame.bytes)
-			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, epoch, frame.Delivery})
+			r.effects.Publications = append(r.effects.Publications, Publication{PublicationRecovered, s.acceptedEpoch, frame.Delivery})
 		}
 	}
 	r.releaseHistory(s)

@@ -24,6 +24,8 @@ type stream struct {
 	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
+	// acceptedEpoch is the latest in which this process has accepted a frame as a follower. Later ones may never have started.
+	acceptedEpoch media.Epoch
 	// usualAge is that of the watched live frames at their arrival, or zero before the first.
 	usualAge time.Duration
 
@@ -153,7 +155,7 @@ func (r *Replicator) inheritFrames(s *stream, next *record.Record) {
 	switch isOwner := next.Owner == r.config.Self; {
 	case isOwner && !s.isOwner:
 		s.lastLive = s.lastAccepted
-		r.publishHistory(s, next.Epoch)
+		r.publishHistory(s)
 		if s.departedReporter != (mesh.Member{}) { // This member has only been told of the newest frames.
 			s.lastLive = s.lastPublished
 		}

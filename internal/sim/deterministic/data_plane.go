@@ -106,13 +106,13 @@ func (f checkedFanout) PublishAccepted(epoch media.Epoch, delivery media.Deliver
 	f.Hub.PublishAccepted(epoch, delivery)
 }
 
-// PublishRecovered checks the frame under the latest epoch before the given one in which a second member had it.
+// PublishRecovered checks the frame under the latest epoch up to the given one in which a second member had it.
 func (f checkedFanout) PublishRecovered(epoch media.Epoch, delivery media.Delivery) {
 	c, acceptedEpoch := f.sim.getCamera(delivery.Camera), epoch
 	if captured := c.findCapture(&delivery.Frame); captured != nil {
 		acceptedEpoch = 0
 		for _, candidate := range captured.acceptedEpochs {
-			if candidate < epoch {
+			if candidate <= epoch {
 				acceptedEpoch = max(acceptedEpoch, candidate)
 			}
 		}

@@ -13,3 +13,9 @@ func TestRandomGatewayFaults(t *testing.T) {
 		assert.NotZero(t, total.UploadedFrames)
 	}
 }
+
+// In this seed a member is promoted from an epoch that never started.
+func TestRecoveredFramesKeepTheEpochOfTheirAcceptance(t *testing.T) {
+	_, err := RunGatewaySeed(2495, nil)
+	assert.NoError(t, err)
+}
