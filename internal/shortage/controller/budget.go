@@ -53,7 +53,8 @@ func (b *budget) raiseBudget(now media.Instant, returnTime time.Duration, l *loa
 	if surplusKbps := b.divideBudget(l); surplusKbps > 0 {
 		b.shiftLowRateShare(-lowRateFallGain*surplusKbps, 0, l)
 	}
-	return progress < 0.5 || b.lowRateShare > 0 || float64(l.TotalKbps) > idleShare*b.budgetKbps
+	// The throughput alone may be low because of another scope's limits, and the backlog would then come all at once.
+	return progress < 0.5 || b.lowRateShare > 0 || float64(max(l.TotalKbps, l.CaptureKbps)) > idleShare*b.budgetKbps
 }
 
 // divideBudget sets the limits, and returns what the budget has beyond the watched video and the minimum shares.

@@ -23,6 +23,8 @@ type load struct {
 	CameraCount   uint32 `cbor:"18,keyasint,omitempty"`
 	// WatchedKbps is what the watched cameras with no path outside the scope capture.
 	WatchedKbps uint32 `cbor:"20,keyasint,omitempty"`
+	// CaptureKbps is what all cameras capture.
+	CaptureKbps uint32 `cbor:"25,keyasint,omitempty"`
 	// ShortCount is the number of cameras whose paths carry less than their live video, or that have none outside the scope.
 	ShortCount uint32 `cbor:"19,keyasint,omitempty"`
 }
@@ -50,6 +52,7 @@ func (l *load) addCamera(scope Scope, owner viewpoint, camera *Camera) {
 		governedKbps, governedCount = &l.UrgentKbps, &l.UrgentCount
 	}
 	l.CameraCount++
+	l.CaptureKbps += camera.GetCaptureKbps()
 	l.TotalKbps += toKbps(totalBytes)
 	*governedKbps += toKbps(governedBytes)
 	if !isWatched || status.LowRate {
@@ -87,5 +90,6 @@ func (l *load) addLoad(other *load) {
 	l.ReducedKbps += other.ReducedKbps
 	l.CameraCount += other.CameraCount
 	l.WatchedKbps += other.WatchedKbps
+	l.CaptureKbps += other.CaptureKbps
 	l.ShortCount += other.ShortCount
 }
