@@ -60,11 +60,12 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
 
 - **A lack of CPU looked like a full port.** With three nodes on one core and no port limit, a third of the feeds got keyframes only, and 79% of frames were on time. Taking the poll delay
   off the round trips left 83.5%: a busy peer acknowledges late, and TCP's needless retransmissions looked like loss. Without those, no limit starts, and 99.997% are on time.
-- **One false sign took frames** from viewers of cameras without a low rate for over 10 s, in the model. Levels below the low rate now need a second cut.
-- **A longer route repeated the trial** at every backoff, and a camera limit for the same delay made the viewers look dominant within 300 ms. The delay that a trial has not removed is now tolerated, and the viewers must
-  exceed the mesh's highest rate of the last second.
+- **One false sign took frames** from viewers of cameras without a low rate for over 10 s, in the model. A second cut as the condition was not enough on stalling hosts. Levels below the low rate now need 1.2 s of congestion on end.
+- **A longer route repeated the trial** at every backoff, and a camera limit for the same delay made the viewers look dominant within 300 ms. The delay that a trial has not removed is now tolerated, and the viewers are
+  compared with the mesh's recent peak.
 - **Hosts with a packet limit and stalls** started a limit with no crowd, and up to a third of a node's feeds got keyframes only. Limits on cameras had brought the mesh down to about the viewers' rate, and one
-  burst of acks then made the viewers look dominant. Dominance now takes the smoothed rate that is sent, and 1.5 times the mesh's watched video.
+  burst of acks then made the viewers look dominant. With the smoothed rate that is sent, and 1.5 times the mesh's watched video, nodes with many viewers still started one: 94.6% on time in `packet-limit`.
+  No ratio of current rates tells the two cases apart. The rule now asks whether there is a crowd, and otherwise compares with the mesh's rate before the limits.
 - **New viewers hid the queue.** Their shortest round trip includes it. With all 180 joining in 0.5 s, the first cut came after 0.9 s. Without their delays, frozen time fell from 5.5% to 2.9-3.2%.
 - A feed that returned to the main video could be sent the whole previous GOP, when the new keyframe was newer than its last low-rate picture.
 
@@ -78,7 +79,7 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
 
 A sudden overload is still a second of full queues. Dividing the bandwidth takes 16 µs for 100 feeds and 2.5 ms for 10,000 (`BenchmarkDivideBandwidth`), 20 times a second and only under a limit.
 
-Replays, exports and repair are not counted. One that keeps the queue full is a sign that cuts do not end, so it costs a crowd a trial of 3 s at growing intervals.
+Replays, exports and repair are not counted. One that keeps the queue full is a sign that cuts do not end, so it costs a crowd a trial of 4 s at growing intervals.
 
 ## A slow link between sites
 

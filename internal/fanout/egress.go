@@ -206,6 +206,19 @@ func isPaced(rank int, level egress.Level) bool {
 	return rank >= minCrowdRank || level != egress.LevelFull
 }
 
+// addFeeds counts a feed that opens or closes beside otherCount others of its camera.
+func (h *Hub) addFeeds(change int64, otherCount int) {
+	h.metrics.cursors.Add(float64(change))
+	if h.feedCount.Add(change); otherCount >= minCrowdRank {
+		h.crowdFeedCount.Add(change)
+	}
+}
+
+// CountFeeds returns the number of open feeds, and of those beyond the first few of each camera.
+func (h *Hub) CountFeeds() (feedCount, crowdFeedCount int) {
+	return int(h.feedCount.Load()), int(h.crowdFeedCount.Load())
+}
+
 // GetLevel returns the level of subscription id.
 func (v *Viewer) GetLevel(id SubscriptionID) egress.Level {
 	index := v.findCursor(id)

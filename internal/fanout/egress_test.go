@@ -37,6 +37,9 @@ func TestGuestsYieldToALaterViewerWithAnAccount(t *testing.T) {
 		const low, keyframes = egress.LevelLowRate, egress.LevelKeyframes
 		assert.Equal(t, []egress.Level{low, keyframes, keyframes, low, egress.LevelRefused, keyframes}, levels)
 		assert.Empty(t, takeItems(lateGuest))
+		guests[0].Close()
+		feedCount, crowdFeedCount := hub.CountFeeds()
+		assert.Equal(t, [2]int{5, 1}, [2]int{feedCount, crowdFeedCount})
 	})
 }
 

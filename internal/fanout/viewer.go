@@ -86,7 +86,7 @@ func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request S
 	}
 	c.startSlowly(now, request.SlowStartEnd)
 	v.cursors, s.cursors = append(v.cursors, c), append(s.cursors, c)
-	v.hub.metrics.cursors.Inc()
+	v.hub.addFeeds(1, len(s.cursors)-1)
 	for _, series := range media.SeriesByPriority {
 		cached, last := &s.caches[series], request.After[series]
 		// A node with no viewer may have dropped history that its source still has.
@@ -126,11 +126,11 @@ func (v *Viewer) Unsubscribe(id SubscriptionID) {
 	}
 	removed := v.cursors[index]
 	v.cursors = slices.Delete(v.cursors, index, index+1)
-	v.hub.metrics.cursors.Dec()
 	s := removed.stream
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return c == removed })
+	v.hub.addFeeds(-1, len(s.cursors))
 	s.updateDemand(v.hub.config.Now())
 }
 

@@ -20,6 +20,7 @@ func (n *node) buildShortage() error {
 	n.egress = shortage.NewEgressService(shortage.EgressConfig{
 		Mesh:            n.mesh,
 		GetViewerBytes:  func() (total, measured int64) { return n.hub.GetTakenBytes(), n.live.GetTakenBytes() },
+		CountFeeds:      n.hub.CountFeeds,
 		GetPollDelay:    n.ingest.GetPollDelay,
 		MeasureDelivery: func(now media.Instant) egress.Delivery { return n.live.MeasureDelivery(now) },
 		DivideBandwidth: n.hub.DivideBandwidth,

@@ -19,9 +19,6 @@ const (
 	// cutInterval lets one cut show in the viewers' acks before the next. Each leaves at most cutRatio of a known capacity.
 	cutInterval = 400 * time.Millisecond
 	cutRatio    = 0.87
-	// Viewers are no crowd while they get under minFanOutRatio times the watched video that goes to other nodes. The limits on cameras
-	// can bring the mesh down to that.
-	minFanOutRatio = 1.5
 	// maxCutCount limits the cuts of one congestion while the port carries the load, as when a download keeps its queue full.
 	maxCutCount = 3
 	// paceRatio of the capacity is used at most, and viewers get at least minViewerShare of that.
@@ -30,8 +27,9 @@ const (
 	// fullRateRatio and lowRateRatio are the parts of the pace that the mean rates may fill. The rest absorbs keyframes and joins.
 	fullRateRatio = 0.8
 	lowRateRatio  = 0.95
-	// A limit is confirmed by a second cut within confirmationDuration. Until then it takes no frame from a viewer, and refuses none.
-	confirmationDuration = 5 * time.Second
+	// A limit is confirmed by a congestion that lasts for confirmationDuration, which outlasts a stall and lets the limits on cameras
+	// act. Until then, and again once the low rates fit with room to spare, it takes no frame from a viewer and refuses none.
+	confirmationDuration = 1200 * time.Millisecond
 	// minLimitDuration keeps a limit that only smooths the keyframes of a crowd.
 	minLimitDuration = 10 * time.Second
 	// The capacity doubles in growthPeriod without a queue, or in urgentGrowthPeriod while the low rates do not fit. Any sign of a queue
@@ -43,14 +41,13 @@ const (
 	returnDuration = 3 * time.Second
 	// noEffectDuration of cuts that do not end a delay shows that it has another cause. That delay is then tolerated, and all signs are
 	// ignored for a time that doubles.
-	noEffectDuration  = 3 * time.Second
+	noEffectDuration  = 4 * time.Second
 	minIgnoreDuration = 10 * time.Second
 	maxIgnoreDuration = 160 * time.Second
 	// Below minLoad of the known capacity, loss and brief delays come from bursts that a lower mean rate would not end.
 	minLoad = 0.7
 	// peakSampleCount is the number of samples whose highest throughput is taken for the capacity.
 	peakSampleCount = int(500 * time.Millisecond / Interval)
-	meshSampleCount = int(time.Second / Interval)
 )
 
 // Limit is what a node's viewers may use, in bytes per second. The zero value is no limit.
@@ -66,8 +63,8 @@ type Limit struct {
 // Regulator estimates the capacity of one node's outgoing bandwidth. The zero value is ready for use.
 type Regulator struct {
 	signal      signal
+	attribution attribution
 	throughputs [peakSampleCount]float64
-	meshRates   [meshSampleCount]float64
 	sampleCount int
 
 	// capacity is in bytes per second, for viewers and mesh together. It is zero without a limit.
@@ -101,10 +98,8 @@ func (r *Regulator) HasViewerQueue() bool {
 // Update returns the limit until its next call.
 func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 	r.throughputs[r.sampleCount%peakSampleCount] = sample.ViewerRate + sample.MeshRate
-	r.meshRates[r.sampleCount%meshSampleCount] = sample.MeshRate
 	r.sampleCount++
-	// While the mesh takes more than the viewers, the limits of unwatched cameras come first, and get the time to act.
-	isMostlyViewers := sample.SentRate > max(slices.Max(r.meshRates[:]), minFanOutRatio*sample.UrgentRate)
+	isMostlyViewers := r.attribution.isDueToViewers(now, &sample)
 	isLoaded := !r.IsLimiting() || slices.Max(r.throughputs[:]) >= minLoad*r.knownCapacity
 	if !isLoaded {
 		sample.PeerLoss = 0
@@ -120,15 +115,17 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 		if r.delayedAt = now; isCongested && isMostlyViewers && now.Sub(r.cutAt) >= cutInterval {
 			r.cutCapacityToThroughput(now, sample.Load+sample.MeshRate)
 		}
+		r.isConfirmed = r.isConfirmed || isMostlyViewers && r.congestedAt != 0 && now.Sub(r.congestedAt) >= confirmationDuration
 	}
 	if r.updatedAt = now; isMostlyViewers && (isDelayed || r.signal.getPortDelay(sample.PeerDelay) > delayThreshold/2) {
 		r.burstsUntil = now.Add(minLimitDuration)
 	}
 	if !r.IsLimiting() {
+		r.isConfirmed = false
 		return Limit{}
 	}
 	pace := r.getPace(sample.MeshRate)
-	if !r.isConfirmed {
+	if r.isConfirmed = r.isConfirmed && sample.LowRateDemand > fullRateRatio*pace; !r.isConfirmed {
 		return Limit{Pace: max(pace, sample.LowRateDemand/fullRateRatio), FullRateBudget: fullRateRatio * pace, LowRateBudget: math.Inf(1)}
 	}
 	return Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, LowRateBudget: lowRateRatio * pace}
@@ -140,7 +137,6 @@ func (r *Regulator) getPace(meshRate float64) float64 {
 
 func (r *Regulator) cutCapacityToThroughput(now media.Instant, load float64) {
 	capacity := slices.Max(r.throughputs[:])
-	r.isConfirmed = r.IsLimiting() && (r.isConfirmed || now.Sub(r.cutAt) < confirmationDuration)
 	switch {
 	case !r.IsLimiting():
 		r.congestedAt, r.previousCapacity, r.knownCapacity = now, 0, capacity

@@ -17,7 +17,9 @@ const megabit = 1e6 / 8
 // port is a fluid model of one node's port with a drop-tail queue, in a closed loop with a Regulator.
 type port struct {
 	capacity, meshRate, demand float64
-	queueLimit                 time.Duration
+	// lowRateRatio is the size of the low rate relative to the main video.
+	lowRateRatio float64
+	queueLimit   time.Duration
 	// editSample adds signs that have another cause than the queue.
 	editSample func(*egress.Sample)
 
@@ -36,7 +38,8 @@ type result struct {
 }
 
 func newPort() *port {
-	return &port{capacity: 100 * megabit, meshRate: 25 * megabit, demand: 150 * megabit, queueLimit: 200 * time.Millisecond, now: media.Instant(time.Hour)}
+	return &port{capacity: 100 * megabit, meshRate: 25 * megabit, demand: 150 * megabit, lowRateRatio: 0.2,
+		queueLimit: 200 * time.Millisecond, now: media.Instant(time.Hour)}
 }
 
 func (p *port) run(duration time.Duration) result {
@@ -46,13 +49,13 @@ func (p *port) run(duration time.Duration) result {
 		p.now = p.now.Add(egress.Interval)
 		viewerRate := p.demand
 		if p.limit.Pace > 0 {
-			viewerRate = min(viewerRate, p.limit.FullRateBudget)
+			viewerRate = min(viewerRate, max(p.limit.FullRateBudget, min(p.demand*p.lowRateRatio, p.limit.LowRateBudget)))
 			total.refusesViewers = total.refusesViewers || !math.IsInf(p.limit.LowRateBudget, 1)
 		}
 		load := (viewerRate + p.meshRate) / p.capacity
 		p.queue = min(max(p.queue+time.Duration((load-1)*float64(egress.Interval)), 0), p.queueLimit)
-		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand / 5, Load: viewerRate,
-			SentRate: viewerRate, UrgentRate: p.meshRate / 2, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
+		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand * p.lowRateRatio, Load: viewerRate,
+			FeedCount: 60, CrowdFeedCount: 50, SentRate: viewerRate, UrgentRate: p.meshRate / 2, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
 		if p.queue > 0 {
 			sample.ViewerRate, sample.MeshRate = viewerRate/load, p.meshRate/load
 		}
@@ -107,16 +110,19 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 		"slow peers":       func(s *egress.Sample) { s.PeerDelay = delay },
 		"few slow viewers": func(s *egress.Sample) { s.ViewerDelay, s.ViewerCount = delay, 15 },
 		"cameras fill the port": func(s *egress.Sample) {
-			s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 1.1*s.ViewerRate
+			s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 1.5*s.ViewerRate
 		},
-		"only watched video is left": func(s *egress.Sample) {
-			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.UrgentRate = delay, delay, 0.9*s.SentRate, 0.8*s.SentRate
+		"the cameras are limited and the viewers are no crowd": func(s *egress.Sample) {
+			if s.CrowdFeedCount, s.MeshRate = 5, 1.5*s.SentRate; stepCount > 100 {
+				s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 0.4*s.SentRate
+			}
+			stepCount++
 		},
 		"acks arrive in a burst": func(s *egress.Sample) {
-			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.ViewerRate = delay, delay, 1.1*s.SentRate, 2*s.SentRate
+			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.ViewerRate = delay, delay, 1.5*s.SentRate, 2*s.SentRate
 		},
 		"cameras have just been limited": func(s *egress.Sample) {
-			if s.MeshRate = 1.1 * s.ViewerRate; stepCount > 100 && stepCount < 115 {
+			if s.MeshRate = 2 * s.ViewerRate; stepCount > 100 && stepCount < 115 {
 				s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, s.MeshRate/2
 			}
 			stepCount++
@@ -150,7 +156,7 @@ func TestDelayThatCutsDoNotEndIsTolerated(t *testing.T) {
 	p := newPort()
 	p.capacity = 1000 * megabit
 	p.editSample = func(s *egress.Sample) { s.PeerDelay, s.ViewerDelay = 100*time.Millisecond, 100*time.Millisecond }
-	assert.Greater(t, p.run(3500*time.Millisecond).minViewerRate, 0.4*p.demand)
+	assert.Greater(t, p.run(4500*time.Millisecond).minViewerRate, 0.4*p.demand)
 	assert.Zero(t, p.limit)
 	assert.False(t, p.regulator.HasViewerQueue(), "the peers may find the node degraded")
 	assert.Equal(t, p.demand, p.run(10*time.Minute).minViewerRate)
@@ -193,4 +199,30 @@ func TestCapacityReturnsSoonAfterAStallOfTheNetwork(t *testing.T) {
 	p.editSample = nil
 	p.run(6 * time.Second)
 	assert.Greater(t, p.limit.Pace, 0.75*before)
+}
+
+func TestOnlyALastingCongestionTakesFrames(t *testing.T) {
+	p, stepCount := newPort(), 0
+	p.capacity, p.lowRateRatio = 1000*megabit, 1
+	p.editSample = func(s *egress.Sample) {
+		if stepCount++; stepCount%30 < 16 {
+			s.PeerDelay, s.ViewerDelay, s.ViewerRate = 200*time.Millisecond, 200*time.Millisecond, s.ViewerRate/2
+		}
+	}
+	assert.Equal(t, p.demand, p.run(time.Minute).minViewerRate, "stalls of 800 ms")
+
+	p = newPort()
+	p.lowRateRatio = 1
+	p.run(3 * time.Second)
+	steady := p.run(10 * time.Minute)
+	assert.True(t, steady.refusesViewers)
+	assert.Less(t, steady.congestedShare, 0.05)
+	assert.Greater(t, steady.meanViewerRate, 0.7*(p.capacity-p.meshRate))
+}
+
+func TestViewersOfManyCamerasAreLimitedIfTheyFarExceedTheMesh(t *testing.T) {
+	p := newPort()
+	p.editSample = func(s *egress.Sample) { s.CrowdFeedCount = 0 }
+	p.run(time.Second)
+	assert.Less(t, p.run(10*time.Minute).congestedShare, 0.1)
 }
