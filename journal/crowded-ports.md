@@ -65,7 +65,8 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
   compared with the mesh's recent peak.
 - **Hosts with a packet limit and stalls** started a limit with no crowd, and up to a third of a node's feeds got keyframes only. Limits on cameras had brought the mesh down to about the viewers' rate, and one
   burst of acks then made the viewers look dominant. With the smoothed rate that is sent, and 1.5 times the mesh's watched video, nodes with many viewers still started one: 94.6% on time in `packet-limit`.
-  No ratio of current rates tells the two cases apart. The rule now asks whether there is a crowd, and otherwise compares with the mesh's rate before the limits.
+  No ratio of current rates tells the two cases apart. The rule now asks whether there is a crowd, and otherwise compares with the mesh's rate before the limits, and counts feeds for each camera.
+  No limit then started, and 99.75% were on time, in one run without stalls.
 - **New viewers hid the queue.** Their shortest round trip includes it. With all 180 joining in 0.5 s, the first cut came after 0.9 s. Without their delays, frozen time fell from 5.5% to 2.9-3.2%.
 - A feed that returned to the main video could be sent the whole previous GOP, when the new keyframe was newer than its last low-rate picture.
 
@@ -73,9 +74,10 @@ quarter of the port. The unrelated feeds still miss the full rate there. The lik
 
 | load | result |
 | --- | --- |
-| The crowd's camera has no low rate, 40 s | 46% of the crowd's frames on time, and all of the unrelated feeds'. Ack p99 1.0 s, 1 epoch change. |
+| The crowd's camera has no low rate, 40 s | 41% of the crowd's frames on time, and 97% of the unrelated feeds'. Ack p99 3.8 s, 3 epoch changes. With a second cut as the confirmation: 46%, 100%, 1.0 s and 1. |
 | All 180 join in 0.5 s, two seeds | 99.6-99.9% on time. Ack p99 3.8-5.0 s, 0-16 epoch changes. |
 | The ports fall to 100 Mbit/s for 20 s under the whole crowd | 99.4% on time. Ack p99 9.4 s, 13 epoch changes. In an earlier run the limits ended 12-18 s after the ports had returned. |
+| 400 viewers join hosts whose packet limit the watched video alone nearly fills | **17-37% on time**, in three runs of three versions. Round trips reach seconds, and the number of connections swings widely. The cause is not traced. |
 
 A sudden overload is still a second of full queues. Dividing the bandwidth takes 16 µs for 100 feeds and 2.5 ms for 10,000 (`BenchmarkDivideBandwidth`), 20 times a second and only under a limit.
 

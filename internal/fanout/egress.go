@@ -211,12 +211,14 @@ func (h *Hub) addFeeds(change int64, otherCount int) {
 	h.metrics.cursors.Add(float64(change))
 	if h.feedCount.Add(change); otherCount >= minCrowdRank {
 		h.crowdFeedCount.Add(change)
+	} else if otherCount == 0 {
+		h.viewedCameraCount.Add(change)
 	}
 }
 
-// CountFeeds returns the number of open feeds, and of those beyond the first few of each camera.
-func (h *Hub) CountFeeds() (feedCount, crowdFeedCount int) {
-	return int(h.feedCount.Load()), int(h.crowdFeedCount.Load())
+// CountFeeds describes the open feeds.
+func (h *Hub) CountFeeds() egress.FeedCounts {
+	return egress.FeedCounts{TotalCount: int(h.feedCount.Load()), CameraCount: int(h.viewedCameraCount.Load()), CrowdCount: int(h.crowdFeedCount.Load())}
 }
 
 // GetLevel returns the level of subscription id.

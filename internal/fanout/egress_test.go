@@ -38,8 +38,7 @@ func TestGuestsYieldToALaterViewerWithAnAccount(t *testing.T) {
 		assert.Equal(t, []egress.Level{low, keyframes, keyframes, low, egress.LevelRefused, keyframes}, levels)
 		assert.Empty(t, takeItems(lateGuest))
 		guests[0].Close()
-		feedCount, crowdFeedCount := hub.CountFeeds()
-		assert.Equal(t, [2]int{5, 1}, [2]int{feedCount, crowdFeedCount})
+		assert.Equal(t, egress.FeedCounts{TotalCount: 5, CameraCount: 1, CrowdCount: 1}, hub.CountFeeds())
 	})
 }
 

@@ -70,8 +70,8 @@ type Hub struct {
 	pacer     pacer
 	gopReads  chan gopRead
 	// cutoffs is nil while the viewers' bandwidth has no limit.
-	cutoffs                   atomic.Pointer[cutoffs]
-	feedCount, crowdFeedCount atomic.Int64
+	cutoffs                                      atomic.Pointer[cutoffs]
+	feedCount, crowdFeedCount, viewedCameraCount atomic.Int64
 	// claims is the buffer of DivideBandwidth.
 	claims []claim
 

@@ -28,8 +28,7 @@ type EgressConfig struct {
 	Mesh *mesh.Mesh
 	// GetViewerBytes returns the bytes sent so far to all viewers, and to those that MeasureDelivery covers.
 	GetViewerBytes func() (total, measured int64)
-	// CountFeeds returns the egress.Sample fields of those names.
-	CountFeeds func() (feedCount, crowdFeedCount int)
+	CountFeeds     func() egress.FeedCounts
 	// GetPollDelay returns how long the event loop's work waits.
 	GetPollDelay    func() time.Duration
 	MeasureDelivery func(media.Instant) egress.Delivery
@@ -99,7 +98,7 @@ func (s *EgressService) updateLimit(now media.Instant, elapsed, pollDelay time.D
 		Demand:     s.division.Demand, LowRateDemand: s.division.LowRateDemand, Load: s.division.Load,
 		PollDelay: pollDelay,
 	}
-	sample.FeedCount, sample.CrowdFeedCount = s.config.CountFeeds()
+	sample.Feeds = s.config.CountFeeds()
 	wasLimiting := s.regulator.IsLimiting()
 	// Half of the mesh's rate starts the measurements before a growing crowd can be cut.
 	isMeasuring := 2*sample.SentRate > sample.MeshRate || wasLimiting

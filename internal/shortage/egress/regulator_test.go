@@ -55,7 +55,7 @@ func (p *port) run(duration time.Duration) result {
 		load := (viewerRate + p.meshRate) / p.capacity
 		p.queue = min(max(p.queue+time.Duration((load-1)*float64(egress.Interval)), 0), p.queueLimit)
 		sample := egress.Sample{ViewerRate: viewerRate, MeshRate: p.meshRate, Demand: p.demand, LowRateDemand: p.demand * p.lowRateRatio, Load: viewerRate,
-			FeedCount: 60, CrowdFeedCount: 50, SentRate: viewerRate, UrgentRate: p.meshRate / 2, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
+			Feeds: egress.FeedCounts{TotalCount: 60, CameraCount: 20, CrowdCount: 30}, SentRate: viewerRate, UrgentRate: p.meshRate / 2, ViewerCount: 60, ViewerDelay: p.queue, PeerDelay: p.queue}
 		if p.queue > 0 {
 			sample.ViewerRate, sample.MeshRate = viewerRate/load, p.meshRate/load
 		}
@@ -113,10 +113,13 @@ func TestSignsOfOtherCausesStartNoLimit(t *testing.T) {
 			s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 1.5*s.ViewerRate
 		},
 		"the cameras are limited and the viewers are no crowd": func(s *egress.Sample) {
-			if s.CrowdFeedCount, s.MeshRate = 5, 1.5*s.SentRate; stepCount > 100 {
+			if s.Feeds.CrowdCount, s.MeshRate = 5, 1.5*s.SentRate; stepCount > 100 {
 				s.PeerDelay, s.ViewerDelay, s.MeshRate = delay, delay, 0.4*s.SentRate
 			}
 			stepCount++
+		},
+		"the node receives each feed that it sends": func(s *egress.Sample) {
+			s.PeerDelay, s.ViewerDelay, s.Feeds = delay, delay, egress.FeedCounts{TotalCount: 25, CameraCount: 18, CrowdCount: 1}
 		},
 		"acks arrive in a burst": func(s *egress.Sample) {
 			s.PeerDelay, s.ViewerDelay, s.MeshRate, s.ViewerRate = delay, delay, 1.5*s.SentRate, 2*s.SentRate
@@ -222,7 +225,7 @@ func TestOnlyALastingCongestionTakesFrames(t *testing.T) {
 
 func TestViewersOfManyCamerasAreLimitedIfTheyFarExceedTheMesh(t *testing.T) {
 	p := newPort()
-	p.editSample = func(s *egress.Sample) { s.CrowdFeedCount = 0 }
+	p.editSample = func(s *egress.Sample) { s.Feeds.CrowdCount = 0 }
 	p.run(time.Second)
 	assert.Less(t, p.run(10*time.Minute).congestedShare, 0.1)
 }

@@ -43,8 +43,7 @@ type Sample struct {
 	ViewerRate, MeshRate float64
 	// SentRate is what the viewers are sent. Unlike ViewerRate it is smooth, and late. UrgentRate is the watched video in MeshRate.
 	SentRate, UrgentRate float64
-	// CrowdFeedCount of the FeedCount feeds follow the first few of their camera on this node.
-	FeedCount, CrowdFeedCount int
+	Feeds                FeedCounts
 	// These are from the last Division.
 	Demand, LowRateDemand, Load float64
 	// ViewerDelay is the queueing delay that nine in ten of ViewerCount connections have at least.
