@@ -43,3 +43,6 @@ every jump for a loss and omitted the rest of that GOP. Sequences cannot tell wh
 `frame_num` alone accepts a gap of exactly one GOP, or of 16 reference pictures, so the step in capture time is limited too.
 That still accepted a lost IDR picture just after a wraparound: with a GOP of 17, an export had 16 corrupt pictures. A jump is now
 also refused if its step has room for `frame_num` missing frames. A false match needs irregular capture times as well.
+
+The limit was 1.5 times the previous step alone. At 10 frames a second, one frame that reached the agent 38 ms late made that step 61 ms, and an export then omitted
+7 intact pictures after a jump. The mean of the last two steps now counts too.

@@ -13,7 +13,8 @@ import (
 )
 
 // frame_num and order counts wrap and restart, so they can match by chance after a long gap. They are trusted only across a step
-// in capture time of up to minStepLimit, or 1.5 times the previous step. See journal/export.md.
+// in capture time of up to minStepLimit, or 1.5 times the previous step or the mean of the previous two.
+// See journal/export.md.
 const minStepLimit = 100 * time.Millisecond
 
 // Marker follows the frames of one replay. The zero value has seen none.
@@ -28,7 +29,8 @@ type Marker struct {
 	hasJump     bool
 	run         media.RunID
 	captureTime media.Timestamp
-	step        time.Duration
+	// step is the latest difference between the capture times of two frames with no jump, and earlierStep the one before it.
+	step, earlierStep time.Duration
 }
 
 // MarkFrame takes the next frame in sequence order and sets or clears its FlagContinuous. It reports whether
@@ -44,8 +46,8 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 	}
 	isConsecutive, step := m.references.AddPicture(nal.SplitPayload(frame.Payload)) == nal.ContinuityIntact, frame.CaptureTime.Sub(m.captureTime)
 	if !m.hasJump {
-		isContinuous, m.step = true, step
-	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) && !m.mayOmitIDRPicture(step) {
+		isContinuous, m.step, m.earlierStep = true, step, m.step
+	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= m.getStepLimit() && !m.mayOmitIDRPicture(step) {
 		isContinuous = true
 	}
 	if isContinuous && (m.hasJump || m.hasOmission) {
@@ -53,6 +55,11 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 	}
 	m.hasJump, m.hasOmission, m.run, m.captureTime = false, false, frame.Run, frame.CaptureTime
 	return isContinuous
+}
+
+// getStepLimit includes the mean, in which the long step before a late frame cancels the short one after it.
+func (m *Marker) getStepLimit() time.Duration {
+	return max(minStepLimit, max(m.step, (m.step+m.earlierStep)/2)*3/2)
 }
 
 // SelectFrame marks frame like MarkFrame, and returns false for a position or event that starts at or after end. Such a frame
