@@ -165,7 +165,7 @@ func (p *path) getRepairAllowance() time.Duration {
 func (p *path) raiseLateAllowance(now media.Instant, wasOwnerSilent bool) {
 	step := min(now.Sub(p.stalledAt)+p.tuning.OverdueThreshold, maxLateAllowance/2) / 2
 	repairAllowance := p.lateAllowance - p.pauseAllowance
-	if !wasOwnerSilent {
+	if !wasOwnerSilent || p.HasCrossTraffic { // Other flows delay the acks too.
 		repairAllowance += step
 	}
 	p.lateAllowance, p.isStallSpurious = min(p.lateAllowance+step, maxLateAllowance), false
