@@ -29,7 +29,7 @@ func (r *Replicator) AcceptsBackfill(now media.Instant, camera media.CameraID) b
 	}
 	f := s.storingFollower
 	health := r.config.FindHealth(f.member)
-	return health != nil && health.IsWritable() && f.isSynchronized && s.backfillPauseSweeps == 0 && r.memory.fitsBackfill(0) &&
+	return health != nil && health.IsWritable() && f.isSynchronized && s.backfillPauseSweeps == 0 && r.memory.invitesBackfill() &&
 		!r.isCongested(f, s.selectLiveKind()) && !r.isCongested(f, mesh.KindBackfill)
 }
 

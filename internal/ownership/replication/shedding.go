@@ -20,9 +20,15 @@ func (b *memoryBudget) isWithinPercent(bytes, percent int64) bool {
 	return bytes*100 <= b.limitBytes*percent
 }
 
-// fitsBackfill ignores the GOPs, which fill their share in steady state and must not stop backfill.
+// invitesBackfill ignores the GOPs, which fill their share in steady state and must not stop backfill.
+func (b *memoryBudget) invitesBackfill() bool {
+	return b.isWithinPercent(b.liveBytes+b.backfillBytes, 10) && b.fitsLive(0, false)
+}
+
+// fitsBackfill admits a frame that has arrived. Live frames do not count against its share: those that came during its round trip
+// could otherwise displace every invited frame.
 func (b *memoryBudget) fitsBackfill(frameBytes int64) bool {
-	return b.isWithinPercent(b.liveBytes+b.backfillBytes, 10) && b.fitsLive(frameBytes, false)
+	return b.isWithinPercent(b.backfillBytes, 10) && b.fitsLive(frameBytes, false)
 }
 
 // fitsExtents keeps frames that wait for an extent from taking the share of backfill.

@@ -19,3 +19,11 @@ func TestRecoveredFramesKeepTheEpochOfTheirAcceptance(t *testing.T) {
 	_, err := RunGatewaySeed(2495, nil)
 	assert.NoError(t, err)
 }
+
+// In these seeds the live frames in flight exceed the memory for backfill whenever a backlog's frames arrive.
+func TestLiveVideoDoesNotStarveAGatewaysBacklog(t *testing.T) {
+	for _, seed := range []uint64{1230, 2608} {
+		_, err := RunGatewaySeed(seed, nil)
+		assert.NoError(t, err)
+	}
+}
