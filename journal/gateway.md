@@ -45,7 +45,7 @@ It found two errors that the tests with processes had not:
 - The merge after a restore took the enrolled spool from the surviving record, so the present holder waited for an approval. That was 1% of the seeds.
 
 6,000 seeds then passed, with 29,820 moves. Their memory limit, where they have one, is four times the usual: under that one, live video left backfill so little room that 5 of 7,000 seeds took minutes to upload.
-The generator has the usual limit again, since the larger one hid that fault, which is open.
+The generator has the usual limit again, since the larger one hid that fault, which is [fixed](failover-tail.md#causes).
 
 ## Who pulls a camera
 

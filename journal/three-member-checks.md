@@ -117,4 +117,4 @@ That counts only time in which the camera is watched and the hosts stall.
 ## The idle check keeps its limit
 
 Commit 05d437dc gave the idle check 11 minutes, and 100,000 seeds passed with that. The limit is 60 s again, because a longer one hides work that outlasts a storm.
-Under it, one of the 102,000 seeds at 2ce5fd09 failed that check. The former member's timer is an open fault, and the long run has not been repeated.
+Under it, one of the 102,000 seeds at 2ce5fd09 failed that check. A former member now drops its timers.
