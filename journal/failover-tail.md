@@ -29,7 +29,7 @@ Other faults had their own causes:
 | fault | cause | result |
 | --- | --- | --- |
 | A site is cut off | The former owner answered its successor's session with a Reset, which made the agent handshake again. | Late frames of a weak camera fell from 0.54 to 0.49, which is within the noise. The trace no longer has the second handshake. |
-| Two of three nodes stall | After they resumed, the third waited for their next heartbeat tick. | Pictures arrived 54-66 ms after the pause in one run, and from 16-28 ms in the next. |
+| Two of three nodes stall | After they resumed, the third waited for their next heartbeat tick. | Pictures arrived 54-66 ms after the pause in one run, and 16-50 ms in the next. |
 | The same, repeatedly | The slowest feeds were all in the third stall: the first two had lengthened the repair of lost packets by 400 ms. That allowance now applies only while no ack comes. | The p99 in `BenchmarkTakeover/no-majority` fell from 1,032-1,168 ms to 1,022-1,030, by role. Paths with cross traffic keep the old rule, because the new one cost separate agents on shared modems bytes. |
 | Two members hang | The first node to suspect both committed at once, since its peers still listed them. The seal timeout then started again. | 3 of 12 seeds had no session after 1.4 s, and none now. This was the unexplained 2.1 s. |
 | A gateway's backlog under a small memory limit | Live frames in flight took backfill's share just as the invited frames arrived, so all were refused, each time. | The two failing seeds among about 2,600 pass. |

@@ -19,7 +19,7 @@ The first cause also used up a watched camera's epochs in 75-115 days on hosts t
 | Wait in proportion to the pauses of the steadier of the two (chosen) | It needs no history of suspicions, and is zero beside a steady node. With only the pauses above 250 ms counted, the onset of saturation still moved cameras, at 160-380 ms of pauses. It is 100 ms now. |
 | Learn each peer's usual silence | Not built. It starts only after the first false takeover, and says nothing about the successor. |
 | A budget of changes for each camera (chosen, for the epochs) | Pauses alone bound no rate: by calculation, hosts that stall 3-10% of the time would still use the epochs in a year. A first budget of 4 in 15 minutes slowed the fifth real takeover of a short storm. It is 32 in an hour. |
-| No hand-over to a node that pauses half as much (chosen) | On one core, with the first rule alone, nearly all of 98 promises were such hand-overs. With both rules there were 37. |
+| No hand-over to a node that pauses half as much (chosen) | On one core, with the first rule alone, most of 98 promises were such hand-overs. With both rules there were 37. |
 
 On two cores the same load then had 5, 11 and 13 promises and lost no frame, in three runs on a shared machine. Those counts include the balancing after the start. On one core the agents starve, and frames are still lost.
 
