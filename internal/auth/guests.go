@@ -38,6 +38,8 @@ var (
 	errWrongPasscode = apierror.Errorf(apierror.Forbidden, "the passcode is wrong")
 	errUnknownLink   = apierror.Errorf(apierror.Unauthenticated, "this link is not valid")
 	errExpiredLink   = apierror.Errorf(apierror.Unauthenticated, "this link has expired")
+	// errSuspendedLink has another code, since the link may work again.
+	errSuspendedLink = apierror.Errorf(apierror.Conflict, "this link is suspended")
 	errEndedLink     = apierror.Errorf(apierror.Unauthenticated, "this link has been ended")
 )
 
@@ -81,6 +83,8 @@ func (s *Service) resolveGuest(subject credential) (Principal, error) {
 	switch {
 	case state == ShareExpired:
 		return guest, errExpiredLink
+	case state == ShareSuspended:
+		return guest, errSuspendedLink
 	case state != ShareActive:
 		return guest, errEndedLink
 	case guest.Link.Passcode != nil && !subject.IsUnlocked:

@@ -92,7 +92,7 @@ func (t ShareTerms) validate(now media.Timestamp) error {
 	case t.ExpiresAt <= now || t.ExpiresAt > now.Add(MaxShareLifetime+time.Minute): // The minute allows for the client's clock.
 		return apierror.Errorf(apierror.Invalid, "expires_at %s is not within the next %.0f days", t.ExpiresAt, MaxShareLifetime.Hours()/24)
 	case t.Period != media.TimeRange{} && (t.Period.Start <= 0 || t.Period.End <= t.Period.Start):
-		return apierror.Errorf(apierror.Invalid, "period needs a start and a later end, and has %s and %s", t.Period.Start, t.Period.End)
+		return apierror.Errorf(apierror.Invalid, "period needs a start and a later end")
 	case t.Period.Start >= t.ExpiresAt:
 		return apierror.Errorf(apierror.Invalid, "period starts at %s, when the link has expired", t.Period.Start)
 	case t.OmitsLive && t.Period == media.TimeRange{}:

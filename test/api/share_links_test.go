@@ -218,7 +218,7 @@ func TestShareLinks(t *testing.T) {
 		require.NoError(t, f.admin.DeleteUser(t.Context(), "sergeant"))
 		requireEnd(t, closed)
 		f.addUser(t, "sergeant", supervisor, "patrol")
-		assert.Equal(t, http.StatusUnauthorized, f.sendAvailableRequest(t, secret, "GET /api/v1/guest-session").status)
+		assert.Equal(t, http.StatusConflict, f.sendAvailableRequest(t, secret, "GET /api/v1/guest-session").status)
 	})
 }
 

@@ -212,3 +212,38 @@ test("WHEP refuses what WebRTC cannot carry, and says why", async (t) => {
   // A player can start in the clip's first GOP, which has an IDR picture.
   assert.match(await waitUntil("an offer is refused", () => sendOffer(refreshed)), /intra refresh/);
 });
+
+test("a link's page follows its creator's permissions, in the order of its cameras", async (t) => {
+  const account = { name: "sergeant", role: "supervisor", groups: ["*"], password: "correct horse battery" };
+  await cluster.requestJSON("POST", "/users", account);
+  const { token } = await cluster.requestJSON("POST", "/session", { username: account.name, password: account.password });
+  const phone = await openTestPage(t, browser, PHONE);
+  const { added } = await cluster.requestJSON("POST", "/cameras", { cameras: [{ name: "First", group: "first" }, { name: "Second", group: "second" }] });
+  const response = await phone.request.post(`${cluster.addresses[0]}/api/v1/share-links`,
+    { headers: { Authorization: `Bearer ${token}` }, data: { cameras: added.map(({ id }) => id), expires_at: new Date(Date.now() + 3_600_000) } });
+  await phone.goto(`${(await response.json()).url}.`); // A message may end its sentence with the link.
+  const waitForNames = (expected) => waitUntil(`the tiles are ${expected}`, async () => (await phone.locator(".tile h3").allTextContents()).join() === expected);
+  await waitForNames("Camera 1,Camera 2");
+  await cluster.requestJSON("PATCH", "/users/sergeant", { groups: ["second"] });
+  await waitForNames("Camera 2");
+  await cluster.requestJSON("PATCH", "/users/sergeant", { groups: ["*"] });
+  await waitForNames("Camera 1,Camera 2");
+  await cluster.requestJSON("PATCH", "/users/sergeant", { disabled: true });
+  await phone.getByText("This link is suspended.").waitFor();
+  await waitForNames("");
+  await cluster.requestJSON("PATCH", "/users/sergeant", { disabled: false });
+  await waitForNames("Camera 1,Camera 2");
+});
+
+test("a link's page outlasts the node that served it, and still says that the link was revoked", async (t) => {
+  const link = await createLink({ cameras: [5] });
+  const phone = await openTestPage(t, browser, PHONE);
+  await phone.goto(`${cluster.addresses[2]}/share/${new URL(link.url).hash}`);
+  await findGuestTile(phone).waitForMotion();
+  await cluster.callMethod("killNode", 2);
+  await findGuestTile(phone).waitForMotion(30);
+  // The dead node may have been the leader.
+  await waitUntil("the link is revoked", () => cluster.requestJSON("DELETE", `/share-links/${link.id}`).catch(() => false));
+  await phone.getByText("This link has been ended.").waitFor();
+  assert.equal(await phone.locator("canvas").count(), 0);
+});

@@ -111,7 +111,8 @@ test("a snapshot is saved only once the audit log has its digest", async (t) => 
   const downloads = [];
   page.on("download", (download) => downloads.push(download));
   await page.route("**/snapshots", (route) => route.fulfill({ status: 409, json: { message: "The audit log refuses." } }), { times: 1 });
-  await page.keyboard.press("g");
+  for (let count = 0; count < 3; count++) await page.keyboard.down("g"); // A held key repeats.
+  await page.keyboard.up("g");
   await page.getByText("The audit log refuses.").waitFor();
   await page.getByRole("button", { name: "Save a snapshot" }).click();
   const download = await waitUntil("a file is saved", () => downloads[0]);

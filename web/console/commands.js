@@ -20,7 +20,7 @@ import { createViewLink } from "./view-url.js";
 
 /** @import { Model } from "./console.js" */
 /**
- * @typedef {{label: string, key: string, run: () => void}} Command key is a KeyboardEvent.key in lower case.
+ * @typedef {{label: string, key: string, run: () => void, ignoresRepeats?: boolean}} Command key is a KeyboardEvent.key in lower case.
  * @typedef {ReturnType<typeof createCommands>} Commands
  * @typedef {object} Views
  * @property {import("./camera-panel.js").CameraPanel} cameraPanel
@@ -125,7 +125,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, isSupervi
     zoomIn: defineCommand("Zoom into the picture", "i", () => wall.getSelectedTile()?.zoom.zoomBy(ZOOM_STEP_LEVELS)),
     zoomOut: defineCommand("Zoom out of the picture", "o", () => wall.getSelectedTile()?.zoom.zoomBy(-ZOOM_STEP_LEVELS)),
     resetZoom: defineCommand("Show the whole picture", "0", () => wall.getSelectedTile()?.zoom.reset()),
-    saveSnapshot: defineCommand("Save a snapshot", "g", () => wall.getSelectedTile()?.saveSnapshot()),
+    saveSnapshot: { ...defineCommand("Save a snapshot", "g", () => wall.getSelectedTile()?.saveSnapshot()), ignoresRepeats: true },
     openLayouts: defineCommand("Saved layouts", "y", () => openLayoutDialog(model)),
     toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullScreen("feed")),
     toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullScreen("wall")),

@@ -25,7 +25,7 @@ export function bindKeys(commands, layout) {
     const command = commandsByKey.get(event.key.toLowerCase());
     if (!command) return;
     event.preventDefault();
-    command.run();
+    if (!event.repeat || !command.ignoresRepeats) command.run();
   });
 }
 

@@ -1,6 +1,6 @@
 import { raceAddresses } from "./async.js";
 import { readClock } from "./clock.js";
-import { storage } from "./storage.js";
+import { IS_GUEST_PAGE, storage } from "./storage.js";
 
 export const API_PREFIX = "/api/v1";
 const TOKEN_KEY = "fieldcam.token";
@@ -85,10 +85,11 @@ export async function signOut() {
   restartPage();
 }
 
-/** Discards the token, unless another window has replaced it, and reloads the page. */
+/** Discards the token, unless another window has replaced it, and reloads the page. That of a guest stays, since its own node may be gone. */
 export function endSession() {
   if (storage.getItem(TOKEN_KEY) === token) storage.removeItem(TOKEN_KEY);
-  restartPage();
+  if (IS_GUEST_PAGE) token = null;
+  else restartPage();
 }
 
 /** The data leaves the screen first, since a reload can be slow. */
@@ -172,7 +173,7 @@ export async function sendRequest(method, path, body, signal, options = {}) {
     const answeredRevision = response.headers.get(REVISION_HEADER) ?? revision;
     if (!isLastAnswerMarked) revision = answeredRevision;
     if (response.ok) return response;
-    if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
+    if (response.status === 401 && sentToken && !IS_GUEST_PAGE) tokenReplacement.then(() => sentToken === token && endSession());
     const error = await readError(response);
     if (error.isSuperseded && baseRevision) throw createOutdatedError();
     // A prompt refusal means only that the page did not know of an earlier change.

@@ -1,3 +1,5 @@
+export const IS_GUEST_PAGE = "guest" in document.documentElement.dataset;
+
 /** @type {Map<string, string>} */
 const pageValues = new Map();
 
@@ -6,6 +8,6 @@ const pageValues = new Map();
  * use nor replace the session of an account, and a browser may deny storage to a frame.
  * @type {Pick<Storage, "getItem" | "setItem" | "removeItem">}
  */
-export const storage = "guest" in document.documentElement.dataset
+export const storage = IS_GUEST_PAGE
   ? { getItem: (key) => pageValues.get(key) ?? null, setItem: (key, value) => pageValues.set(key, value), removeItem: (key) => pageValues.delete(key) }
   : localStorage;

@@ -5,21 +5,14 @@ import { createElement } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
 import { learnAddresses, RequestError, requestSession } from "../lib/request.js";
 import { isBrowserSupported } from "../player/support.js";
+import { createCard, createRefusalCard, formatSentence, isFinalRefusal } from "./cards.js";
 
 const RETRY_DELAY_MS = 2000;
+/** It leaves out punctuation that a message has put after the link. */
+const SECRET_PATTERN = /[\w.]*\w/;
 
-/**
- * @param {string} title
- * @param {...import("../lib/dom.js").Child} children
- */
-function showCard(title, ...children) {
-  document.body.replaceChildren(createElement("div", { className: "card" }, createElement("h1", {}, title), ...children));
-}
-
-/** @param {string} text */
-function formatSentence(text) {
-  return `${text.charAt(0).toUpperCase()}${text.slice(1).replace(/\.$/, "")}.`;
-}
+/** @type {(...parts: Parameters<typeof createCard>) => void} */
+const showCard = (title, ...children) => document.body.replaceChildren(createCard(title, ...children));
 
 /**
  * @param {string} errorMessage Why the previous passcode was refused, or empty.
@@ -47,7 +40,7 @@ async function openLink() {
   for (let passcode = ""; ;) {
     const requestedAt = readClock();
     try {
-      const session = await requestSession("POST", "/guest-session", { secret: location.hash.slice(1), passcode });
+      const session = await requestSession("POST", "/guest-session", { secret: SECRET_PATTERN.exec(location.hash)?.[0] ?? "", passcode });
       adjustClusterTime(Date.parse(session.time), requestedAt);
       learnAddresses(session.addresses);
       return session;
@@ -55,12 +48,10 @@ async function openLink() {
       const status = error instanceof RequestError ? error.status : 0;
       if (status === 403 || status === 429) {
         passcode = await askForPasscode(passcode && formatSentence(formatError(error)));
-      } else if (status === 0 || status >= 500) {
-        showCard("The video is not available at the moment", createElement("p", {}, "This page keeps trying."));
-        await sleep(RETRY_DELAY_MS);
       } else {
-        showCard(formatSentence(formatError(error)), createElement("p", {}, "Ask the person who sent it for a new link."));
-        return undefined;
+        document.body.replaceChildren(createRefusalCard(error));
+        if (isFinalRefusal(error)) return undefined;
+        await sleep(RETRY_DELAY_MS);
       }
     }
   }

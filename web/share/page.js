@@ -5,9 +5,10 @@ import { getClusterTime } from "../lib/clock.js";
 import { createElement } from "../lib/dom.js";
 import { formatDateTime } from "../lib/format.js";
 import { createIcon, createIconButton } from "../lib/icons.js";
-import { requestJSON } from "../lib/request.js";
+import { endSession, RequestError, requestJSON } from "../lib/request.js";
 import { parseRange } from "../lib/time-range.js";
 import { LiveViewer } from "../stream/live-viewer.js";
+import { createCard, createRefusalCard, isFinalRefusal } from "./cards.js";
 import { GuestTile } from "./tile.js";
 
 /**
@@ -32,22 +33,28 @@ export function showPage(session) {
   /** @type {Map<number, GuestTile>} */
   const tiles = new Map();
   const grid = createElement("main", { className: "guest-tiles" });
-  const placeholder = createElement("p", { className: "card" }, "This link shows no camera at the moment.");
-  /** @param {number[]} cameraIds */
-  const showCameras = (cameraIds) => {
+  /** Each camera keeps its number and its position while others leave the link and return. */
+  let knownIds = session.cameras;
+  let card = createCard("");
+  /**
+   * @param {number[]} cameraIds
+   * @param {HTMLDivElement} [emptyCard] Says why there are none.
+   */
+  const showCameras = (cameraIds, emptyCard = createCard("This link shows no camera at the moment.")) => {
+    knownIds = [...new Set([...knownIds, ...cameraIds])];
     for (const [id, tile] of tiles) {
       if (cameraIds.includes(id) && !tile.hasEnded) continue;
       tile.close();
       tiles.delete(id);
     }
     for (const id of cameraIds.filter((other) => !tiles.has(other))) {
-      const number = Math.max(session.cameras.indexOf(id), 0) + 1;
-      const tile = new GuestTile(id, model, { name: session.cameras.length > 1 ? `Camera ${number}` : "", hasSound: Boolean(session.audio) });
+      const index = knownIds.indexOf(id);
+      const tile = new GuestTile(id, model, { name: knownIds.length > 1 ? `Camera ${index + 1}` : "", hasSound: Boolean(session.audio) });
+      grid.insertBefore(tile.element, knownIds.slice(index).map((later) => tiles.get(later)?.element).find(Boolean) ?? null);
       tiles.set(id, tile);
-      grid.append(tile.element);
     }
-    if (tiles.size === 0) grid.append(placeholder);
-    else placeholder.remove();
+    card.remove();
+    if (tiles.size === 0) grid.append(card = emptyCard);
   };
   document.title = session.title || document.title;
   document.body.replaceChildren(
@@ -55,8 +62,19 @@ export function showPage(session) {
       createElement("span", { className: "muted" }, `Shared until ${formatDateTime(session.expires_at)}`)),
     grid, ...period ? [createControls(playback, period, !session.omit_live)] : [], refreshTiles(tiles, playback));
   showCameras(session.cameras);
-  // A refusal with status 401 reloads the page, which then says why.
-  pollRepeatedly(async () => showCameras((await requestJSON("GET", "/guest-session")).cameras), { getIntervalMs: () => CHECK_INTERVAL_MS, onError: () => {} });
+  const polling = new AbortController();
+  pollRepeatedly(async () => showCameras((await requestJSON("GET", "/guest-session")).cameras), {
+    signal: polling.signal,
+    getIntervalMs: () => CHECK_INTERVAL_MS,
+    onError: (error) => {
+      // While no node answers, the marks say how old the pictures are.
+      if (error instanceof RequestError && error.status > 0) showCameras([], createRefusalCard(error));
+      if (!isFinalRefusal(error)) return;
+      polling.abort();
+      endSession();
+      document.body.replaceChildren(card);
+    },
+  });
 }
 
 /**

@@ -113,7 +113,7 @@ export class LiveSocket {
   }
 
   async #maintainConnection() {
-    for (let retryDelayMs = MIN_RETRY_DELAY_MS; ;) {
+    for (let retryDelayMs = MIN_RETRY_DELAY_MS; getToken();) {
       try {
         if (!this.#isHealthy()) await this.#raceSockets();
         retryDelayMs = MIN_RETRY_DELAY_MS;
