@@ -94,3 +94,30 @@ The goal was under half, and it is missed. `wc -l` of the files that exist only 
 The first row was `cluster/{history,history_aliases,merge,merge_plan,merge_nodes,origins,drill,tombstones}.go`, `bootstrap/{rules,footage_rules}.go`, `fleet/{restore,drill}.go`,
 `auth/merge.go`, `record/merge.go`, `recording/{restore_rules,archive_policy}.go`, `archive/sole_writer.go` and `node/installation*.go`. It is now `restore/{merge,nodes,state}.go`, each
 package's `merge.go`, `bootstrap/rules.go`, `fleet/restore.go`, `archive/sole_writer.go` and `archive/driver/policy.go`. The second row guesses nothing, and each of its files keeps a guarantee.
+
+| job | files | lines | without it |
+| --- | --- | --- | --- |
+| The merge, and change markers | `restore/{merge,state,nodes}`, `control/merge` | 494 | Later holds and revocations are lost. About 45 lines serve only states of earlier releases. |
+| The rule of each record | each `merge`, `bootstrap/rules`, `fleet/restore` | 442 | The same. |
+| The command, and lineages | `cluster/{restore,lineage}`, `control/restore` | 357 | Old nodes could vote in the restored cluster, and their revisions would compare with its own. |
+| The policy in the bucket, and placeholders | `archive/policy`, `driver/policy`, `fleet/placeholder`, `api/camera_recovery` | 328 | With no disk left, archived footage under a later hold expires. |
+| Quarantine, splits, and the list of changes | `cluster/quarantine`, `restore/unapplied`, `api/restore`, `health/restore_alarms` | 292 | The cluster must guess again which history is real. |
+| Copies in the data directories | `restore/copies` | 253 | There is nothing to merge once the state directories are lost. |
+| Second writers, and the delay of deletions | `archive/{sole_writer,deletion_notice}` | 167 | A clone deletes the original's footage. |
+| An old image of the first voter | `cluster/fork` | 111 | It elects itself and never rejoins. This is a matter of etcd's revisions, which step 4 would not change. |
+| Skipping counters after a rollback | `bootstrap/rollback` | 50 | Camera IDs and epochs repeat. |
+
+Step 4 would remove only the last row and about 40 lines of the rules, so half is out of reach with it too. History aliases, origins and fingerprints are gone.
+
+### The recorder
+
+The `restore` profile of the [independent check](independent-check.md) was adapted to promote, and got drills on real hosts, rollbacks and clones.
+
+| finding | cause |
+| --- | --- |
+| Streaming cameras read `offline` (P42) | A node without a quorum: a known issue, which the recorder lists too. |
+| An export omits up to a GOP as `undecodable` | The product, and no restore is needed. A new incarnation began within the GOP, after a frame interval of over 1.5 times the previous one: 95 after 53 ms, 114 after 52, and 368 after 114. `continuity.Marker` then cannot rule out a missing keyframe. The frames replay. It is now a known issue, since a looser limit has let corrupt pictures through before ([export](export.md)). |
+| Audio is dated seconds before it was sent (P111) | The recorder. After a stall it writes the audio that it owes, with the old timestamps. Stopping it for 2.5 s gave 40 such frames. It now records the timestamp too, and the same stop gives none. |
+| A pause reads `lost` | The recorder stalled for 0.9 s within a reload, which is the known issue of a pause that begins just before one. |
+| A hold is added to a deleted camera (P100) | A restore lay between the two, and it does not apply the deletion of a camera. |
+| An epoch changes with no fault (P18); an age is understated by up to 0.19 s (P29) | Not traced. Both showed only on an overloaded machine, P18 also before this change. Those histories were not kept, and neither recurred, even with a whole run on one core. |

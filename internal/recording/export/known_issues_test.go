@@ -26,3 +26,14 @@ func TestKnownIssueShortAudioLeadIsPlayed(t *testing.T) {
 	audio = slices.DeleteFunc(audio, func(frame media.Frame) bool { return frame.CaptureTime.Sub(testStart) < 400*time.Millisecond })
 	require.Equal(t, 8, countExportedBeeps(t, slices.Concat(video, audio)))
 }
+
+func TestKnownIssueNewIncarnationAfterAnIrregularFrameIntervalLosesNoPicture(t *testing.T) {
+	frames, _ := encodeClip(t, "96x64", "bframes=0", 0)
+	const jumpIndex = 14
+	for index := range frames[jumpIndex:] {
+		frame := &frames[jumpIndex+index]
+		frame.Sequence, frame.CaptureTime = media.NewSequence(2, uint32(index)), frame.CaptureTime.Add(80*time.Millisecond)
+	}
+	entry, _ := exportAndDecode(t, frames)
+	require.Zero(t, entry.UndecodableFrameCount)
+}
