@@ -54,6 +54,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 
 - [Degraded nodes and repeated stalls](degraded-nodes.md)
 - [Failover time](failover.md)
+- [The slowest feeds after a fault](failover-tail.md)
 - [Balance by measured load](measured-load.md)
 - [Ownership and fencing](ownership.md)
 - [Sequence identity](sequence-identity.md)
@@ -61,6 +62,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Moves that fed themselves on hosts that stall](stalling-hosts.md)
 - [Cameras in subclusters](subcluster-placement.md)
 - [Takeover by promise](takeover-by-promise.md)
+- [Takeovers among nodes that are all slow](takeover-damping.md)
 - [Checking three members](three-member-checks.md)
 - [Replication with three members](three-member-replication.md)
 
@@ -80,13 +82,18 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Starting Chromium's decoder without an IDR picture](decoder-entry.md)
 - [Fan-out: from the owner to the screen](fanout.md)
 - [Fan-out from the member in the viewer's site, and the viewers' second connection](fanout-by-site.md)
+- [A wall of 64 tiles](large-wall.md)
+- [GOPs that the cache cannot hold](long-gops.md)
+- [Viewers on lossy and long links](long-links.md)
 - [Playout: smoothness against age](playout.md)
 - [Choosing each viewer's video rate](viewer-rate.md)
 
 ## Shortage and overload
 
 - [Crowded cell: who slows down, and for how long](crowded-cell.md)
+- [A crowd fills the nodes' ports](crowded-ports.md)
 - [A severe lack of CPU](overload.md)
+- [The county on nine virtual machines](packet-rate-on-hosts.md)
 - [Many replays at once](replay-overload.md)
 - [Memory of request bodies](request-bodies.md)
 - [One controller for every shortage](shortage.md)
@@ -101,6 +108,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Index nodes and their streams](index-nodes.md)
 - [An index node that kept itself lagging](lagging-index-node.md)
 - [Changes after the backup](restore.md)
+- [One model for restores](restore-model.md)
 - [Six voters in three sites](six-voters.md)
 - [Stalling voters after the loss of a site](stalling-voters.md)
 - [Dividing a cluster into subclusters](subclusters.md)
@@ -131,18 +139,23 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Audit log](audit-log.md)
 - [Audit of views, and the location of the log](audit-views.md)
 - [A root certificate for browsers](browser-root.md)
+- [When cameras have gone offline together](cameras-offline-alarm.md)
 - [The incident log's index](incident-log.md)
 - [The map](map.md)
 - [Modem history](modem-history.md)
 - [One audit event for each replay](replay-views.md)
 - [Reverse proxies with their defaults](reverse-proxies.md)
 - [Sessions that survive the loss of a node](sessions.md)
+- [Share links](share-links.md)
+- [Talk-back](talk-back.md)
 - [Typed times and durations](typed-times.md)
+- [Where a webhook's pending events live](webhooks.md)
 
 ## Gateways and other systems
 
 - [The caller's link](caller-link.md)
 - [The gateway](gateway.md)
+- [WHEP](whep.md)
 - [WHIP, and the age of a phone's picture](whip.md)
 
 ## Simulation and checks
@@ -151,5 +164,6 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Deterministic simulation](deterministic-simulation.md)
 - [Independent check of the promises](independent-check.md)
 - [Tests that failed by chance on a busy machine](intermittent-tests.md)
+- [Packages that show the design](package-structure.md)
 - [Simulator](simulator.md)
 - [Links between simulated sites, and viewers' links](site-links.md)
