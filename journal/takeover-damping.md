@@ -24,3 +24,5 @@ The first cause also used up a watched camera's epochs in 75-115 days on hosts t
 On two cores the same load then had 5, 11 and 13 promises and lost no frame, in three runs on a shared machine. Those counts include the balancing after the start. On one core the agents starve, and frames are still lost.
 
 The budget limits stalls of up to 600 ms to about 36 takeovers an hour, and so to 54 epochs. `TestEpochsLastForYearsIfEveryOwnerFallsSilent` checks five years. A real failure of such a camera's owner costs 500 ms more.
+
+In the deterministic simulation, with all of 3 or 9 hosts stalling for 10-35% of the time, 16 watched cameras used 2-30 epochs in the first five minutes and 0-6 in the next five. Before, they used 128-195.
