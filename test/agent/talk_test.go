@@ -168,6 +168,7 @@ func requireOneRefusal(t *testing.T, listener *talktest.Listener, speakers map[s
 	})
 	require.Equal(t, client.TalkBusy, refused.State)
 	require.Contains(t, speakers, refused.Detail)
+	assert.Equal(t, refused.Detail+" is talking to this unit", refused.Message)
 	speakers[refused.Detail].WaitUntilPlayed(200 * time.Millisecond)
 	speakers[refused.Detail].ReleaseKey()
 	order := slices.CompactFunc(listener.ListLines(), func(a, b control.SpeechLine) bool { return a.Speaker == b.Speaker })
@@ -180,7 +181,7 @@ func checkRecordedTalk(t *testing.T, cluster *localcluster.Cluster, api *client.
 	listener, speaker := c.startListener(), talktest.StartSpeaker(t, newTokenClient(t, cluster, 2, "carla", client.RoleDispatcher), c.id)
 	speaker.WaitUntilPlayed(2500 * time.Millisecond)
 	c.waitForStatus("the agent names the speaker", func(status control.Status) bool { return status.Speaker == "token:carla" })
-	speaker.ReleaseKey()
+	final := speaker.ReleaseKey()
 	lines := listener.ListLines()
 	talktest.RequireOrder(t, lines)
 	assert.Equal(t, "token:carla", lines[0].Speaker)
@@ -222,6 +223,11 @@ func checkRecordedTalk(t *testing.T, cluster *localcluster.Cluster, api *client.
 		require.NoError(t, err)
 		return len(page.Events) == 2 && page.Events[1].Action == "talk.start" &&
 			page.Events[0].Action == "talk.end" && strings.HasPrefix(page.Events[0].Detail, "talk "+talk+": The unit ")
+	})
+	waitUntil(t, "the audit log has the speaker's final status", func() bool {
+		page, err := api.SearchAudit(t.Context(), client.AuditFilter{Actor: "token:carla", Text: final.Talk}, "", 1)
+		require.NoError(t, err)
+		return len(page.Events) == 1 && page.Events[0].Detail == "talk "+final.Talk+": "+final.Message
 	})
 }
 
