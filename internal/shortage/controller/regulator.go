@@ -85,6 +85,8 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	isQueueing := max(current[lossIndex], current[shardWaitIndex]) > max(1, r.level/steadyFactor) || delay > r.delay+r.delay/minGrowthDivisor
 	// The queue of a link between sites fills within one interval, and TCP hides its loss.
 	isQueueing = isQueueing || current[spreadRiseIndex] > 1 || scope.Kind == KindSiteLink && current[uplinkDelayIndex] > 1
+	// Nodes that lack CPU handle their queues in bursts, which look like a queue that drains.
+	isQueueing = isQueueing || scope.Kind == KindEverything && s.ShardWaits.findMedian() >= MinShardWait
 	r.delay = delay
 	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
