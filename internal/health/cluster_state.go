@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -127,17 +128,18 @@ func (m *Monitor) joinState(overview *directory.Overview, own subclusterReport, 
 // describeNodes joins the node table, the failure detector and the storage status.
 func (m *Monitor) describeNodes(nodes []control.NodeInfo, storage repair.Status) []client.NodeStatus {
 	states, clockOffsets := m.config.Mesh.ListNodeStates(), m.config.Mesh.ClockOffsets()
-	stores := map[int]repair.NodeStatus{}
-	for _, store := range storage.Nodes {
-		stores[int(store.Node)] = store
+	stores := make(map[uint16]*repair.NodeStatus, len(storage.Nodes))
+	for index := range storage.Nodes {
+		stores[storage.Nodes[index].Node] = &storage.Nodes[index]
 	}
+	unknownStore := &repair.NodeStatus{}
 	described := make([]client.NodeStatus, len(nodes))
 	for index, info := range nodes {
 		peer, _ := mesh.FindState(states, info.ID)
 		if info.ID == m.config.Mesh.Self().Node {
 			peer = mesh.PeerState{Reachable: true, Health: m.config.Health()}
 		}
-		store := stores[int(info.ID)]
+		store := cmp.Or(stores[uint16(info.ID)], unknownStore)
 		node := client.NodeStatus{
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain, Subcluster: int(info.Subcluster),
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),

@@ -17,26 +17,32 @@ func isBehindCutLink(state mesh.PeerState, links []mesh.PeerState) bool {
 // listCutLinks returns the names of the two ends of each cut link. An end is a failure domain if none of its nodes is reached,
 // and otherwise a node. peers, the other nodes of the subcluster of self, also show a cut between two other sites.
 func listCutLinks(self mesh.NodeID, nodes []client.NodeStatus, peers []mesh.PeerState) (links [][2]string) {
-	nodesByID := map[mesh.NodeID]client.NodeStatus{}
-	for _, node := range nodes {
-		nodesByID[mesh.NodeID(node.ID)] = node
+	findNode := func(id mesh.NodeID) *client.NodeStatus {
+		for index := range nodes {
+			if nodes[index].ID == int(id) {
+				return &nodes[index]
+			}
+		}
+		return &client.NodeStatus{}
 	}
-	own := nodesByID[self]
-	for _, node := range nodes {
+	own := findNode(self)
+	for index := range nodes {
+		node := &nodes[index]
+		if !node.BehindCutLink {
+			continue
+		}
 		isDomainReached := slices.ContainsFunc(nodes, func(other client.NodeStatus) bool {
 			return other.FailureDomain == node.FailureDomain && other.Reachable
 		})
-		switch {
-		case !node.BehindCutLink:
-		case isDomainReached || own.FailureDomain == "" || node.FailureDomain == "":
+		if isDomainReached || own.FailureDomain == "" || node.FailureDomain == "" {
 			links = append(links, [2]string{own.Name, node.Name})
-		default:
+		} else {
 			links = append(links, [2]string{min(own.FailureDomain, node.FailureDomain), max(own.FailureDomain, node.FailureDomain)})
 		}
 	}
 	sites := map[string][]mesh.PeerState{}
 	for _, peer := range peers {
-		if domain := nodesByID[peer.Member.Node].FailureDomain; peer.Hears(self) && domain != "" && domain != own.FailureDomain {
+		if domain := findNode(peer.Member.Node).FailureDomain; peer.Hears(self) && domain != "" && domain != own.FailureDomain {
 			sites[domain] = append(sites[domain], peer)
 		}
 	}

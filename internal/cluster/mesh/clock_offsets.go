@@ -5,7 +5,8 @@ import "time"
 // ClockOffsets returns, for this node and each reachable node, its wall clock minus cluster time.
 func (m *Mesh) ClockOffsets() map[NodeID]time.Duration {
 	clusterOffset, current := m.clock.estimate.Load().offset, m.view.Load()
-	offsets := map[NodeID]time.Duration{m.config.Self.Node: readWallOffset() - clusterOffset}
+	offsets := make(map[NodeID]time.Duration, len(current.states[scopeNodes])+1)
+	offsets[m.config.Self.Node] = readWallOffset() - clusterOffset
 	for _, state := range current.states[scopeNodes] {
 		node := state.Member.Node
 		if state.IsReported {

@@ -28,8 +28,10 @@ import (
 const (
 	journalHeader    = magic + "\x00\x02"
 	recordHeaderSize = 8
-	// entriesPerRecord bounds the memory that a write needs.
-	entriesPerRecord = 4096
+	// entriesPerRecord bounds the memory that a write needs. A record of typical entries then stays in the CPU's cache.
+	entriesPerRecord = 512
+	// maxKeptBufferBytes frees the buffers after a record of unusually large entries.
+	maxKeptBufferBytes = 1 << 20
 	// minJournalBytes keeps a small state from being rewritten often. A journal is rewritten at twice its snapshot's size.
 	minJournalBytes = 256 << 10
 )
@@ -50,6 +52,9 @@ type journalWriter struct {
 	// written describes the file after the last write. It is nil if that has failed, or if there was none.
 	written       fs.FileInfo
 	snapshotBytes int64
+	// body and output are reused, because growing them cost more than the encoding.
+	body   bytes.Buffer
+	output []byte
 }
 
 // save writes the result of load, which returns the changes since its last call, or else all entries and true. It must
@@ -92,15 +97,19 @@ func (w *journalWriter) appendGroup(record journalRecord) error {
 }
 
 func (w *journalWriter) writeGroup(file io.Writer, record journalRecord) error {
-	var body bytes.Buffer
-	var output []byte
+	body, output := &w.body, w.output
+	defer func() {
+		if w.output = output; cap(output) > maxKeptBufferBytes {
+			w.body, w.output = bytes.Buffer{}, nil
+		}
+	}()
 	remaining := record.State.Snapshot.Entries
 	for record.HasMore = true; record.HasMore; {
 		count := min(len(remaining), entriesPerRecord)
 		record.State.Snapshot.Entries, remaining = remaining[:count], remaining[count:]
 		record.HasMore = len(remaining) > 0
 		body.Reset()
-		if err := cbor.MarshalToBuffer(record, &body); err != nil {
+		if err := cbor.MarshalToBuffer(record, body); err != nil {
 			return err
 		}
 		if output = append(output[:0], make([]byte, recordHeaderSize)...); w.aead == nil {

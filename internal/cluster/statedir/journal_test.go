@@ -60,13 +60,14 @@ func (f *journalFixture) requireCurrentState() {
 
 func TestSaveAppendsOnlyTheChangeAndKeepsTheFileBounded(t *testing.T) {
 	f := newJournalFixture(t)
-	first := f.saveChange(0, 2*entriesPerRecord+1, 50)
+	const entryCount = 4096 // The journal then has several records, and exceeds minJournalBytes.
+	first := f.saveChange(0, 2*entryCount+1, 50)
 	second := f.saveChange(5, 2, 0)
 	require.True(t, bytes.HasPrefix(second, first))
 	require.Less(t, len(second)-len(first), 300)
 	f.requireCurrentState()
 	for range 12 {
-		require.Less(t, len(f.saveChange(0, entriesPerRecord+1, 50)), 3*len(first))
+		require.Less(t, len(f.saveChange(0, entryCount+1, 50)), 3*len(first))
 	}
 	f.requireCurrentState()
 }

@@ -47,9 +47,15 @@ func MergeStatuses(statuses ...Status) (merged Status) {
 		if status.DaysLeft != nil && (merged.DaysLeft == nil || *status.DaysLeft < *merged.DaysLeft) {
 			merged.DaysLeft = status.DaysLeft
 		}
-		merged.Nodes = slices.Concat(merged.Nodes, status.Nodes)
-		slices.SortFunc(merged.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
 		merged.Archive = driver.MergeStatuses(merged.Archive, status.Archive)
+	}
+	if len(statuses) > 1 {
+		lists := make([][]NodeStatus, len(statuses))
+		for i := range statuses {
+			lists[i] = statuses[i].Nodes
+		}
+		merged.Nodes = slices.Concat(lists...)
+		slices.SortFunc(merged.Nodes, func(a, b NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
 	}
 	return merged
 }
