@@ -75,4 +75,4 @@ The tunnel keeps a queue for each pair of hosts, as `fq_codel` does for each flo
 links, and raised its threshold by twice the spread.
 
 Among a hundred paths, the spread that radio links cause hardly changes: it was 1 to 5 ms in these runs. A rise of the spread is therefore a signal of its own. The simulator has no such port, so
-only a unit test and the virtual machines exercise it.
+only a unit test and the virtual machines exercise it. [packet-rate-on-hosts.md](packet-rate-on-hosts.md) has the runs.
