@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"regexp"
 	"slices"
@@ -11,12 +13,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
@@ -338,4 +342,26 @@ func TestShareAndOriginCommands(t *testing.T) {
 	requireOutput("", "origin add https://cad.example", "Added")
 	requireOutput("", "origin list", "https://cad.example .*admin")
 	requireOutput("", "origin remove https://cad.example", "Removed")
+}
+
+func TestRTSPRefusesAShareLink(t *testing.T) {
+	t.Parallel()
+	var address string
+	f := newFixture(t, localcluster.Options{NodeCount: 2, Configure: func(_ int, node *config.Node) {
+		host, _, _ := net.SplitHostPort(node.Ingest.Listen)
+		address = net.JoinHostPort(host, "8554")
+		node.RTSP.Listen = address
+	}})
+	_, secret := createShareLink(t, f.admin, newShareRequest(f.addPatrolCamera(t, "Unit 1").ID))
+	waitUntil(t, "the node knows the link, and says why it refuses it", func() bool {
+		conn, err := net.DialTimeout("tcp", address, waitTimeout)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "DESCRIBE rtsp://%s/cameras/1?token=%s RTSP/1.0\r\nCSeq: 1\r\n\r\n", address, secret)
+		require.NoError(t, err)
+		var response base.Response
+		require.NoError(t, response.Unmarshal(bufio.NewReader(conn)))
+		require.Equal(t, base.StatusUnauthorized, response.StatusCode)
+		return strings.Contains(string(response.Body), "not a share link")
+	})
 }
