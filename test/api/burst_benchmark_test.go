@@ -39,42 +39,39 @@ func BenchmarkBurst(b *testing.B) {
 		_, err = io.Copy(io.Discard, download)
 		return err
 	}
-	for _, burst := range []struct {
-		name  string
-		count int
-		read  func(*client.Client) error
-	}{{"replays", 1000, readReplay}, {"exports", 200, readExport}} {
-		b.Run(burst.name, func(b *testing.B) {
-			require.NoError(b, burst.read(otherClient))
-			var failureCount, runningCount atomic.Int64
-			var otherDurations []time.Duration
-			var otherFailureCount int
-			for b.Loop() {
-				var requests sync.WaitGroup
-				runningCount.Store(int64(burst.count))
-				for range burst.count {
-					requests.Go(func() {
-						if burst.read(burstClient) != nil {
-							failureCount.Add(1)
-						}
-						runningCount.Add(-1)
-					})
+	b.Run("replays", func(b *testing.B) { measureBurst(b, 1000, readReplay, burstClient, otherClient) })
+	b.Run("exports", func(b *testing.B) { measureBurst(b, 200, readExport, burstClient, otherClient) })
+}
+
+func measureBurst(b *testing.B, count int, read func(*client.Client) error, burstClient, otherClient *client.Client) {
+	require.NoError(b, read(otherClient))
+	var failureCount, runningCount atomic.Int64
+	var otherDurations []time.Duration
+	var otherFailureCount int
+	for b.Loop() {
+		var requests sync.WaitGroup
+		runningCount.Store(int64(count))
+		for range count {
+			requests.Go(func() {
+				if read(burstClient) != nil {
+					failureCount.Add(1)
 				}
-				for time.Sleep(100 * time.Millisecond); runningCount.Load() > 0; time.Sleep(100 * time.Millisecond) {
-					start := time.Now()
-					if burst.read(otherClient) != nil {
-						otherFailureCount++
-					}
-					otherDurations = append(otherDurations, time.Since(start))
-				}
-				requests.Wait()
+				runningCount.Add(-1)
+			})
+		}
+		for time.Sleep(100 * time.Millisecond); runningCount.Load() > 0; time.Sleep(100 * time.Millisecond) {
+			start := time.Now()
+			if read(otherClient) != nil {
+				otherFailureCount++
 			}
-			b.ReportMetric(float64(failureCount.Load()), "burst-failures")
-			b.ReportMetric(float64(otherFailureCount), "other-failures")
-			if slices.Sort(otherDurations); len(otherDurations) > 0 {
-				b.ReportMetric(float64(otherDurations[len(otherDurations)/2].Milliseconds()), "other-p50-ms")
-				b.ReportMetric(float64(slices.Max(otherDurations).Milliseconds()), "other-max-ms")
-			}
-		})
+			otherDurations = append(otherDurations, time.Since(start))
+		}
+		requests.Wait()
+	}
+	b.ReportMetric(float64(failureCount.Load()), "burst-failures")
+	b.ReportMetric(float64(otherFailureCount), "other-failures")
+	if slices.Sort(otherDurations); len(otherDurations) > 0 {
+		b.ReportMetric(float64(otherDurations[len(otherDurations)/2].Milliseconds()), "other-p50-ms")
+		b.ReportMetric(float64(slices.Max(otherDurations).Milliseconds()), "other-max-ms")
 	}
 }
