@@ -39,6 +39,7 @@ addresses, and then merged mutable rows in three variants. [restore.md](restore.
 | A policy that lacked a retention period counted as its removal, so a second writer turned 30 days into forever. | A test by hand | A policy has the markers of the periods. |
 | `promote` on a spare host did not see the real cluster, which refuses the ID of a node that it never had. | A test by hand | It probes with the ID that `restore` uses. |
 | Two promoted clusters only paused deletion, and the alarms led to confirming that. | A test by hand | The alarm `cluster_split`, during which the last steps are refused. |
+| A drill on real hosts merged a user's enabling, and only listed it. The real cluster took the marker of that merge for a change, and disabled the user again. | The recorder, seed 42 | Such a marker counts only after a promotion. |
 | A drill's single sign-on checks would use the real cluster's refresh tokens again, for which providers revoke them. | Reading | A quarantined cluster makes none. |
 
 ## Options for knowing what a copy has changed
@@ -86,10 +87,10 @@ The goal was under half, and it is missed. `wc -l` of the files that exist only 
 
 | part | before | after |
 | --- | --- | --- |
-| Deciding which history counts, and merging | 1,842 | 1,074 |
+| Deciding which history counts, and merging | 1,842 | 1,092 |
 | The command, lineages, forks, the copies on disks and in the bucket, placeholders, skipping counters | 1,085 | 1,022 |
 | New: quarantine and promotion, the list of changes with its API, the delay of deletions, the alarms, webhooks | | 398 |
-| Total | 2,927 | 2,494 |
+| Total | 2,927 | 2,512 |
 
 The first row was `cluster/{history,history_aliases,merge,merge_plan,merge_nodes,origins,drill,tombstones}.go`, `bootstrap/{rules,footage_rules}.go`, `fleet/{restore,drill}.go`,
 `auth/merge.go`, `record/merge.go`, `recording/{restore_rules,archive_policy}.go`, `archive/sole_writer.go` and `node/installation*.go`. It is now `restore/{merge,nodes,state}.go`, each
@@ -97,7 +98,7 @@ package's `merge.go`, `bootstrap/rules.go`, `fleet/restore.go`, `archive/sole_wr
 
 | job | files | lines | without it |
 | --- | --- | --- | --- |
-| The merge, and change markers | `restore/{merge,state,nodes}`, `control/merge` | 494 | Later holds and revocations are lost. About 45 lines serve only states of earlier releases. |
+| The merge, and change markers | `restore/{merge,state,nodes}`, `control/merge` | 512 | Later holds and revocations are lost. About 45 lines serve only states of earlier releases. |
 | The rule of each record | each `merge`, `bootstrap/rules`, `fleet/restore` | 442 | The same. |
 | The command, and lineages | `cluster/{restore,lineage}`, `control/restore` | 357 | Old nodes could vote in the restored cluster, and their revisions would compare with its own. |
 | The policy in the bucket, and placeholders | `archive/policy`, `driver/policy`, `fleet/placeholder`, `api/camera_recovery` | 328 | With no disk left, archived footage under a later hold expires. |
@@ -116,8 +117,8 @@ The `restore` profile of the [independent check](independent-check.md) was adapt
 | finding | cause |
 | --- | --- |
 | Streaming cameras read `offline` (P42) | A node without a quorum: a known issue, which the recorder lists too. |
-| An export omits up to a GOP as `undecodable` | The product, and no restore is needed. A new incarnation began within the GOP, after a frame interval of over 1.5 times the previous one: 95 after 53 ms, 114 after 52, and 368 after 114. `continuity.Marker` then cannot rule out a missing keyframe. The frames replay. It is now a known issue, since a looser limit has let corrupt pictures through before ([export](export.md)). |
+| An export omits up to a GOP as `undecodable` | The product, and no restore is needed. A new incarnation began within the GOP, after a frame interval of over 1.5 times the previous one: 95 after 53 ms, 114 after 52, and 368 after 114. `continuity.Marker` then cannot rule out a missing keyframe. The frames replay. The limit now allows for one late frame. A longer interval is a known issue, since a looser limit has let corrupt pictures through before ([export](export.md)). |
 | Audio is dated seconds before it was sent (P111) | The recorder. After a stall it writes the audio that it owes, with the old timestamps. Stopping it for 2.5 s gave 40 such frames. It now records the timestamp too, and the same stop gives none. |
 | A pause reads `lost` | The recorder stalled for 0.9 s within a reload, which is the known issue of a pause that begins just before one. |
-| A hold is added to a deleted camera (P100) | A restore lay between the two, and it does not apply the deletion of a camera. |
+| A deleted camera exists, or gets a hold (P20, P100) | A restore lay between the two, and it adds any camera that a copy has. The checker now allows for the lag of copies. |
 | An epoch changes with no fault (P18); an age is understated by up to 0.19 s (P29) | Not traced. Both showed only on an overloaded machine, P18 also before this change. Those histories were not kept, and neither recurred, even with a whole run on one core. |

@@ -117,7 +117,11 @@ func (r Rules) planKeys(p *plan, other *state, keys []string) error {
 			if value == nil && !entry.Exists() && otherEntry.Exists() {
 				version = listedMarkerPrefix + version
 			}
-			p.groups[key] = append(p.groups[key], control.NewChangeMarkerOp(key, version))
+			marker := control.NewChangeMarkerOp(key, version)
+			if p.current.isQuarantined && !other.isQuarantined {
+				marker.Value = []byte(quarantineMarkerValue)
+			}
+			p.groups[key] = append(p.groups[key], marker)
 		}
 		for _, description := range unapplied {
 			if op := newUnappliedOp(description); !other.isQuarantined && !p.current.entries[op.Key].Exists() {

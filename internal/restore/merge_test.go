@@ -103,3 +103,11 @@ func TestLaterRestoreListsADismissedChangeThatWasMadeAgain(t *testing.T) {
 	defer relisted.Close()
 	require.Equal(t, []string{`Grant "added" was added.`}, relisted.ListDescriptions())
 }
+
+func TestWhatADrillHasMergedIsNoChangeOfItsOwn(t *testing.T) {
+	original := controltest.NewStore()
+	drill := restoreBackup(t, commitOps(t, original, grantSchema.PutOp("changed", "saved"), grantSchema.PutOp("deleted in the drill", "saved")))
+	require.NoError(t, testRules.MergeState(t.Context(), drill, commitOps(t, original, grantSchema.PutOp("changed", "later"))))
+	require.NoError(t, testRules.MergeState(t.Context(), original, commitOps(t, drill, grantSchema.DeleteOp("deleted in the drill"))))
+	require.Equal(t, []string{"changed"}, listKeys(original, grantSchema.Prefix))
+}

@@ -20,6 +20,10 @@ const legacyTombstonePrefix = "restore/deleted/"
 // listedMarkerPrefix begins the name of a marker for a row that a merge has not added. Any other would read as its deletion.
 const listedMarkerPrefix = "listed-"
 
+// quarantineMarkerValue is the value of a marker that a merge wrote in quarantine. Until the promotion it is no change for other
+// histories: the merge lists what it does not apply, so the real cluster would take the row of the backup for a new restriction.
+const quarantineMarkerValue = "quarantine"
+
 // legacyTrackedPrefixes are the records whose changes by earlier releases an untrackedRange finds.
 var legacyTrackedPrefixes = []string{"auth/tokens/", "auth/users/", "gateways/", "recording/retention/", control.NodeSchema.Prefix}
 
@@ -45,17 +49,22 @@ type state struct {
 	revision control.Revision
 	entries  map[string]control.Entry
 	// markers has the names of the change markers of each key.
-	markers                 map[string][]string
+	markers map[string][]string
+	// quarantineMarkers is the set of the markers with quarantineMarkerValue, each as its key, a slash and its name.
+	quarantineMarkers       map[string]bool
 	untracked               untrackedRange
 	isQuarantined, isPolicy bool
 }
 
 func newState(snapshot control.Update) *state {
-	s := &state{revision: snapshot.Revision, entries: map[string]control.Entry{}, markers: map[string][]string{}}
+	s := &state{revision: snapshot.Revision, entries: map[string]control.Entry{}, markers: map[string][]string{}, quarantineMarkers: map[string]bool{}}
 	for _, entry := range snapshot.Entries {
 		if marker, isMarker := strings.CutPrefix(entry.Key, control.ChangeMarkerPrefix); isMarker && !strings.HasPrefix(path.Base(marker), listedMarkerPrefix) {
 			key := marker[:strings.LastIndexByte(marker, '/')]
 			s.markers[key] = append(s.markers[key], path.Base(marker))
+			if string(entry.Value) == quarantineMarkerValue {
+				s.quarantineMarkers[marker] = true
+			}
 		} else {
 			s.entries[entry.Key] = entry
 		}
@@ -92,6 +101,7 @@ func HasDeleted(mirror *control.Mirror, key string) bool {
 // distinct version is merged once, also after a later one, so the order of merges does not matter.
 func (s *state) findUnmergedVersion(other *state, key string) string {
 	own, markers, entry := s.listMarkers(key), slices.Sorted(slices.Values(other.listMarkers(key))), other.entries[key]
+	markers = slices.DeleteFunc(markers, func(marker string) bool { return other.isQuarantined && other.quarantineMarkers[key+"/"+marker] })
 	isUntracked := func(revision control.Revision) bool {
 		return s.untracked.After < revision && revision < s.untracked.Before && !other.isQuarantined && hasLegacyTrackedPrefix(key)
 	}
@@ -114,7 +124,11 @@ func hasLegacyTrackedPrefix(key string) bool {
 // The rows under "cluster/" are left to the caller.
 func (r Rules) BuildSeed(saved control.Update, savedAt time.Time, first control.Revision) (ops []control.Op, _ error) {
 	untracked := untrackedRange{After: saved.Revision, Before: first, Keys: map[string]bool{}}
+	wasPromoted := !IsQuarantined(saved)
 	for _, entry := range saved.Entries {
+		if wasPromoted && strings.HasPrefix(entry.Key, control.ChangeMarkerPrefix) {
+			entry.Value = []byte{1} // It replaces quarantineMarkerValue.
+		}
 		if hasLegacyTrackedPrefix(entry.Key) {
 			untracked.Keys[entry.Key] = true
 		}
