@@ -37,3 +37,38 @@ The worker limit without the last row is harmful. The controller's sign of a lac
 threads had caused. Without that sign the limits ended during the overload, after 5 and 12 s in two runs.
 
 Starting limits after one interval, and smaller batch steps in a late poll, were tried only on a busy host, whose noise hid any gain.
+
+## Beyond the capacity, with three members
+
+`quarter-county` for 27 s, with the three nodes on one core for 20 s of it. The load is the cores that they used just before. One run each, three at a time, on a busy host.
+
+| version | 1.6 cores | 1.8 cores | 2.0 to 2.3 cores |
+| --- | --- | --- | --- |
+| 69c46fe9 | | 92.2% | 59.3% |
+| The first limit on viewers' bandwidth | 79.2% | 56.5% | 30.1% |
+| The same code with that limit off | 99.87% | 99.91% | 86.2% |
+| The corrected limit | | | 86.5% |
+| + 250 ms longer timers for watched cameras under the lowest limit | | 96.3% | 99.87% |
+| The same, for cameras with a low rate | | | 99.76%, and 86% at the full rate |
+
+- **The limit on viewers** took a lack of CPU for a full port, and left a third of the feeds with keyframes only.
+- **Watched cameras sent their video 1.6 times.** With every unwatched camera at the lowest limit, the nodes received 520 Mbit/s for 325 captured. Polls were 100 to 200 ms apart, so
+  acks were late, paths stalled, and their packets were sent again on the others. The sender's own allowance for late acks decays within 200 packets. A limit at the minimum now holds it at 250 ms.
+  A real outage of one modem is then repaired that much later.
+- **The onset decides the rest.** In the run with 96.3%, limits began almost 2 s after the step, and the backlog took 4 s to clear. The controller discards up to 1 s of evidence as a pause of the
+  process, and then took one lower sample for a queue that drains. The second no longer applies while most nodes lack CPU. The first stays, because hosts that stall need it.
+
+When the watched video alone does not fit, cameras with a low rate fall to it, the least watched first. Without one, all feeds are late together. Stopping the least watched would keep the
+others live, but takes a picture from a dispatcher who could have had it 2 s late. We did not build that.
+
+## Too little memory
+
+Three nodes, and cameras that start with a backlog of 10 s. One run each.
+
+| `memory_mib` | cameras | feeds | on time | uplink bytes | peak RSS, MiB | drain, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 256 | 600 | 600 | 99.87% | 1.80 | 221 | 60 |
+| 192 | 500 | 1,600 | 21% | 2.33 | 212, over the budget | 53 |
+
+Both recovered, and lost no frame. In the second, the reorder buffers counted about 30,000 refusals a second, the inboxes overflowed, and the `shortage` alarm showed after about 6 s.
+A full reorder buffer is no signal of the controller, so what it refuses crosses the modems twice.
