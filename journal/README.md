@@ -14,6 +14,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Figures of commit 8e56d09](figures-8e56d09.md)
 - [Cost of commit 997b6b5](figures-997b6b5.md)
 - [Interface timings](interface-timings.md)
+- [Three costs that grew with the cluster](per-node-overheads.md)
 - [Where the time goes in `region`](region-time.md)
 - [The county on separate hosts](separate-hosts.md)
 - [The state on separate hosts](state-on-separate-hosts.md)
@@ -93,6 +94,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Crowded cell: who slows down, and for how long](crowded-cell.md)
 - [A crowd fills the nodes' ports](crowded-ports.md)
 - [A severe lack of CPU](overload.md)
+- [Hosts whose packet rate is the bottleneck](packet-rate.md)
 - [The county on nine virtual machines](packet-rate-on-hosts.md)
 - [Many replays at once](replay-overload.md)
 - [Memory of request bodies](request-bodies.md)
