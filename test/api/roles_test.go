@@ -212,7 +212,12 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 			case caller.name == "outsider":
 				expected = route.outsiderStatus
 			}
-			response := f.sendAvailableRequest(t, token, values.Replace(route.pattern+route.input))
+			var response rawResponse
+			if route.pattern == "GET /readyz" { // It returns 503 while a busy host makes the node degraded.
+				response = f.sendAvailableRequest(t, token, route.pattern)
+			} else {
+				response = f.sendRequest(t, token, values.Replace(route.pattern+route.input))
+			}
 			assert.Equal(t, expected, response.status, "%s as %q: %.200s", route.pattern, caller.name, response.body)
 			if caller.name == "outsider" && response.status == http.StatusOK {
 				assert.NotRegexp(t, "Unit 1|patrol", response.body, "%s shows another group", route.pattern)
