@@ -54,7 +54,8 @@ All figures are single runs on a shared 32-core machine, with the simulator's la
 | 20 ms | the same, three runs | 99.998-100 | 100 | 1.0 | 0-1 |
 
 A queue of 20 ms never reaches the threshold of 40 ms, and stood for a second unnoticed. One of 3 ms holds less than two writes, so it drops at any load. Cuts for that loss went down to a
-quarter of the port. The unrelated feeds still miss the full rate there. The likely cause, which is not traced, is that their own connections take retransmission timeouts for a low capacity.
+quarter of the port. The unrelated feeds still miss the full rate there. The guess that their own connections take retransmission timeouts for a low capacity was wrong: a traced run had no such sample.
+In it, viewers changed nodes at the onset until one had 115 of 185, whose low rates left no room for a full rate. Nothing moves viewers between nodes that all have a limit.
 
 ## Wrong guesses
 
