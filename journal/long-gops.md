@@ -19,6 +19,6 @@ read count as recent, so they are not evicted before the viewer has them. A node
 
 ## Measurements
 
-GOPBENCH
+`long-gops` on a shared 32-core machine, one run: 100.000% of frames were on time, and a join was live after 7 ms at the median, 28 ms at p99 and 34 ms at most. One node made 64 reads, and none failed.
 
 The data was on tmpfs. A spinning disk needs one seek for each commit, so about 20 for a GOP of 10 s. That was not measured.

@@ -83,8 +83,8 @@ func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division e
 			load += c.rates[c.level]
 		}
 		var reached cutoffs
-		if load, reached.lowRate = raiseClaims(now, claims, egress.LevelLowRate, load, limit.LowRateBudget); reached.lowRate == math.MaxInt {
-			_, reached.fullRate = raiseClaims(now, claims, egress.LevelFull, load, limit.FullRateBudget)
+		if load, reached.lowRate = raiseClaims(now, claims, egress.LevelLowRate, load, limit.LowRateBudget, 0); reached.lowRate == math.MaxInt {
+			_, reached.fullRate = raiseClaims(now, claims, egress.LevelFull, load, limit.FullRateBudget, limit.FirstViewerReserve)
 		}
 		h.cutoffs.Store(&reached)
 	} else {
@@ -108,7 +108,7 @@ func (h *Hub) DivideBandwidth(now media.Instant, limit egress.Limit) (division e
 }
 
 // raiseClaims raises claims to level, in their order, until one does not fit in budget.
-func raiseClaims(now media.Instant, claims []claim, level egress.Level, load, budget float64) (newLoad float64, cutoff int) {
+func raiseClaims(now media.Instant, claims []claim, level egress.Level, load, budget, firstViewerReserve float64) (newLoad float64, cutoff int) {
 	for index := range claims {
 		c := &claims[index]
 		cost, ratio := c.rates[level]-c.rates[c.level], 1.0
@@ -119,7 +119,11 @@ func raiseClaims(now media.Instant, claims []claim, level egress.Level, load, bu
 			}
 			ratio = upgradeRatio
 		}
-		if load+cost > ratio*budget && cost > 0 {
+		available := budget
+		if c.rank == 0 {
+			available += firstViewerReserve
+		}
+		if load+cost > ratio*available && cost > 0 {
 			return load, c.order
 		}
 		c.level, load = level, load+cost

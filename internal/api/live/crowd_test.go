@@ -202,3 +202,21 @@ func TestViewersThatJoinBehindAQueueDoNotHideIt(t *testing.T) {
 		assert.Greater(t, f.handlers[1].MeasureDelivery(media.Now()).Delay, queueDelay/2)
 	})
 }
+
+func TestOnlyFirstViewersUseTheReserve(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startTrackCamera(1)
+		f.startTrackCamera(2)
+		viewer := f.newViewer(lanKbps, furtherTracks...)
+		crowd, single := viewer.openScreens(1, 10), viewer.openScreen(2)
+		time.Sleep(3 * time.Second)
+		resetScreens(crowd...)
+		resetScreens(single)
+		for range 100 {
+			f.Hubs[1].DivideBandwidth(media.Now(), egress.Limit{Pace: 1e7, FullRateBudget: 12 * lowByteRate, FirstViewerReserve: 1e6, LowRateBudget: 1e7})
+			time.Sleep(egress.Interval)
+		}
+		assert.Equal(t, 1, countFullRateScreens(t, crowd))
+		single.assertSwitches(t, 0, client.TrackVideo)
+	})
+}

@@ -56,6 +56,8 @@ type Limit struct {
 	Pace float64
 	// FullRateBudget is the mean rate up to which feeds get their main video.
 	FullRateBudget float64
+	// FirstViewerReserve is added to it for the first viewer of each camera, whose keyframes do not coincide with others.
+	FirstViewerReserve float64
 	// LowRateBudget is the mean rate up to which feeds get every frame of their low rate, and new ones are admitted.
 	LowRateBudget float64
 }
@@ -125,10 +127,11 @@ func (r *Regulator) Update(now media.Instant, sample Sample) Limit {
 		return Limit{}
 	}
 	pace := r.getPace(sample.MeshRate)
-	if r.isConfirmed = r.isConfirmed && sample.LowRateDemand > fullRateRatio*pace; !r.isConfirmed {
-		return Limit{Pace: max(pace, sample.LowRateDemand/fullRateRatio), FullRateBudget: fullRateRatio * pace, LowRateBudget: math.Inf(1)}
+	limit := Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, FirstViewerReserve: (lowRateRatio - fullRateRatio) * pace, LowRateBudget: lowRateRatio * pace}
+	if r.isConfirmed = r.isConfirmed && sample.LowRateDemand > limit.FullRateBudget; !r.isConfirmed {
+		limit.Pace, limit.LowRateBudget = max(pace, sample.LowRateDemand/fullRateRatio), math.Inf(1)
 	}
-	return Limit{Pace: pace, FullRateBudget: fullRateRatio * pace, LowRateBudget: lowRateRatio * pace}
+	return limit
 }
 
 func (r *Regulator) getPace(meshRate float64) float64 {
