@@ -38,7 +38,7 @@ All figures are single runs on a shared 32-core machine, with the simulator's la
   It gains behind short queues. With the kernel's shaping and 3 ms, 94.2% were on time without it and 99.97% with it. With 10 and 20 ms, it gave the crowd 29-32% at the full rate in place of 25-30%.
 - Without the flag, the cameras' controller takes a crowd's keyframes for a full port, and limits cameras for the whole run.
 - A first estimate of 75% of the capacity, on a node with 76 feeds, left the unrelated feeds 90.2% at the full rate on one seed. Each camera's first viewer may now fill 95% of the pace in place of 80%, since
-  the keyframes of different cameras do not coincide.
+  the keyframes of different cameras do not coincide. That seed then had 99.8%, five others 98-100%, and a run behind the kernel's queue of 10 ms rose from 73% to 99.6%.
 
 ## Kernel shaping
 
