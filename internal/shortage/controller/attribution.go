@@ -15,6 +15,7 @@ func (c *Controller) updateScopes(now media.Instant) {
 		summaries[scope] = c.mergeReports(scope)
 	}
 	c.attributeSiteLoss(summaries)
+	hasCongestedNode := false
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		state, merged := c.scopes[scope], summaries[scope]
 		wider := c.listWiderScopes(scope, merged)
@@ -27,9 +28,16 @@ func (c *Controller) updateScopes(now media.Instant) {
 		case state.detectShortage(scope, merged, &state.own) && (!isExplained || merged.hasPortQueue()):
 			c.startLimits(now, scope, wider, summaries)
 		}
+		if scope.Kind == KindNode && state.isLimiting && state.congestedCount > 0 && everything.isLimiting {
+			// A node's queue within a known shortage is no burst, and shows that the wider budget has no room to grow.
+			state.mayBeBurstUntil, hasCongestedNode = 0, true
+		}
 		for index, value := range everything.tolerated {
 			state.tolerated[index] = max(state.tolerated[index], value)
 		}
+	}
+	if hasCongestedNode {
+		everything.postponeGrowth(now)
 	}
 }
 

@@ -57,6 +57,11 @@ func (b *budget) raiseBudget(now media.Instant, returnTime time.Duration, l *loa
 	return progress < 0.5 || b.lowRateShare > 0 || float64(max(l.TotalKbps, l.CaptureKbps)) > idleShare*b.budgetKbps
 }
 
+// postponeGrowth takes back the latest interval's part of the growth beyond the capacity, and as much again.
+func (b *budget) postponeGrowth(now media.Instant) {
+	b.congestedAt = max(b.congestedAt, min(b.congestedAt.Add(2*Interval), now.Add(-returnTime)))
+}
+
 // divideBudget sets the limits, and returns what the budget has beyond the watched video and the minimum shares.
 func (b *budget) divideBudget(l *load) (surplusKbps float64) {
 	limitedCount := float64(max(l.LimitedCount, 1))

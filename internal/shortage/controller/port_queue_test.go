@@ -117,3 +117,17 @@ func TestSteadyPortDelayIsToleratedUnlessItsQueueOverflows(t *testing.T) {
 		}
 	}
 }
+
+func TestBudgetOfEverythingWaitsForACongestedNode(t *testing.T) {
+	c := newTestCluster(t)
+	c.growPortDelay(t)
+	c.setPortDelay(0, allNodes...)
+	c.run(t, time.Second, leaveUnchanged)
+	for index := range 30 {
+		c.setPortDelay(time.Duration(100+index%2*100)*time.Millisecond, nodeCount)
+		c.run(t, Interval, leaveUnchanged)
+	}
+	everything := c.controllers[0].scopes[Scope{}]
+	require.True(t, everything.isLimiting)
+	assert.Less(t, everything.budgetKbps, 1.1*everything.capacityKbps)
+}

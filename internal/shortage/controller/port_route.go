@@ -29,14 +29,19 @@ type routeFilter struct {
 	verdictAt  media.Instant
 	// isQueue is set from that growth until the delay is gone.
 	isQueue bool
+	// unlimitedAt is the latest update that began with no limits.
+	unlimitedAt media.Instant
 }
 
 func (f *routeFilter) getQueueDelay(portDelay time.Duration) time.Duration {
 	return max(portDelay-f.routeDelay, 0)
 }
 
-// observeDelay runs in each update. Under limits only a step gets a verdict, because the queue of a probe soon stops growing too.
+// observeDelay runs in each update. Under older limits a delay gets no verdict here, because the queue of a stall or a probe stops growing too.
 func (f *routeFilter) observeDelay(now media.Instant, portDelay time.Duration, hasLimits bool) {
+	if !hasLimits {
+		f.unlimitedAt = now
+	}
 	copy(f.recentDelays[1:], f.recentDelays[:])
 	f.recentDelays[0] = portDelay
 	ceiling := time.Duration(steadyFactor * float64(slices.Max(f.recentDelays[:])))
@@ -45,7 +50,7 @@ func (f *routeFilter) observeDelay(now media.Instant, portDelay time.Duration, h
 	case f.isQueue:
 		f.isQueue = delay >= minGrowth
 	case f.verdictAt == 0:
-		if isStep := f.getQueueDelay(f.recentDelays[2]) < minGrowth; delay >= startPortDelay && (isStep || !hasLimits) {
+		if delay >= startPortDelay && now.Sub(f.unlimitedAt) <= growthTimeout {
 			f.startDelay, f.verdictAt = delay, now.Add(growthTimeout)
 		}
 	case hasGrown(f.startDelay, delay):
