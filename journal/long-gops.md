@@ -3,7 +3,7 @@
 ## Problem
 
 1,500 cameras with GOPs of 10 s need about 470 MB of cache on each of three nodes. With `memory_mib: 2048`, unwatched cameras get 237 MB. A camera whose keyframe was evicted
-cached nothing until the next one, and a viewer who joined it waited that long: 5.2 s at p99, even with twice that memory.
+cached nothing until the next one, and a viewer who joined it waited that long.
 
 ## Decisions
 
@@ -19,6 +19,14 @@ read count as recent, so they are not evicted before the viewer has them. A node
 
 ## Measurements
 
-`long-gops` on a shared 32-core machine, one run: 100.000% of frames were on time, and a join was live after 7 ms at the median, 28 ms at p99 and 34 ms at most. One node made 64 reads, and none failed.
+`long-gops` on a shared 32-core machine, one run each:
+
+| version | seed | on time, % | join to live at p99, ms |
+| --- | --- | --- | --- |
+| 69c46fe9 | 49 | 97.99 | 7,807 |
+| with reads from the store | 49 | 100.000 | 28 |
+| the same | 5 | 99.997 | 35 |
+
+In the second run one node made 64 reads, and none failed.
 
 The data was on tmpfs. A spinning disk needs one seek for each commit, so about 20 for a GOP of 10 s. That was not measured.
