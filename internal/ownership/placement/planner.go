@@ -83,19 +83,20 @@ func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nod
 // getArrivalTime returns when the node last became able to take traffic.
 func (n *Node) getArrivalTime() media.Instant { return max(n.TrustedAt(), n.fitSince) }
 
-// updateBalancing reports whether traffic should move. A node that has just arrived or recovered, after the others, lacks load for a known
-// reason, so it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
+// updateBalancing reports whether traffic should move. A node that has just arrived or recovered lacks load for a known reason, if it came
+// after the others or has under half their traffic. So it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
 func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, slack float64) bool {
 	if !slices.ContainsFunc(nodes, func(node nodeLoad) bool { return node.load+slack < minLoad || node.load-slack > maxLoad }) {
 		p.balancedAt = now
 	}
-	firstArrivedAt := media.Never
+	firstArrivedAt, meanTraffic := media.Never, 0.0
 	for _, node := range nodes {
-		firstArrivedAt = min(firstArrivedAt, node.getArrivalTime())
+		firstArrivedAt, meanTraffic = min(firstArrivedAt, node.getArrivalTime()), meanTraffic+node.traffic/float64(len(nodes))
 	}
 	hasEmptyNewcomer := slices.ContainsFunc(nodes, func(node nodeLoad) bool {
 		arrivedAt := node.getArrivalTime()
-		return node.load+slack < minLoad && now.Sub(arrivedAt) < imbalanceDuration && arrivedAt.Sub(firstArrivedAt) > StableDuration
+		return node.load+slack < minLoad && now.Sub(arrivedAt) < imbalanceDuration &&
+			(arrivedAt.Sub(firstArrivedAt) > StableDuration || node.traffic < meanTraffic/2)
 	})
 	compareLoads := func(a, b nodeLoad) int { return cmp.Compare(a.load, b.load) }
 	switch {
