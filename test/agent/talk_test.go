@@ -171,6 +171,7 @@ func requireOneRefusal(t *testing.T, listener *talktest.Listener, speakers map[s
 	assert.Equal(t, refused.Detail+" is talking to this unit", refused.Message)
 	speakers[refused.Detail].WaitUntilPlayed(200 * time.Millisecond)
 	speakers[refused.Detail].ReleaseKey()
+	talktest.RequireOrder(t, slices.DeleteFunc(listener.ListLines(), func(line control.SpeechLine) bool { return line.Speaker != refused.Detail }))
 	order := slices.CompactFunc(listener.ListLines(), func(a, b control.SpeechLine) bool { return a.Speaker == b.Speaker })
 	require.LessOrEqual(t, len(order), 2, "the talks were mixed")
 	require.Equal(t, refused.Detail, order[len(order)-1].Speaker)
