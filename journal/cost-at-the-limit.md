@@ -95,7 +95,7 @@ Four builds ran side by side six times, each with three quarters of `quarter-cou
 ## The memory outside the heap
 
 `skew-memory` peaked at 392 MiB on commit 69c46fe9, at 402 before these changes and at 404 to 406 after them, against a target of 400. The heap's limit was the same, and the executable had grown by 5 MB.
-The allowance for memory outside the heap is now 72 MiB instead of 56.
+The allowance for memory outside the heap is now 72 MiB instead of 56, since 68 MiB of files were resident. The peak was then 389 MiB.
 
 ## What stands in the way
 

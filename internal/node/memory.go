@@ -12,7 +12,9 @@ const (
 	mebibyte = 1 << 20
 	// unmanagedBytes is resident memory that the Go runtime does not count: the executable and etcd's
 	// memory-mapped database.
-	unmanagedBytes = 56 * mebibyte
+	unmanagedBytes = 72 * mebibyte
+	// minHeapBytes applies to a memory_mib under 150.
+	minHeapBytes = 40 * mebibyte
 	// exportBytes is the most memory that one export takes.
 	exportBytes = 25 * mebibyte
 	// replayBytes is the memory of one replay at ordinary frame sizes.
@@ -35,7 +37,7 @@ type memoryBudget struct {
 }
 
 func divideMemory(settings config.Node) memoryBudget {
-	heap := int64(settings.MemoryMiB)*mebibyte*3/4 - unmanagedBytes
+	heap := max(int64(settings.MemoryMiB)*mebibyte*3/4-unmanagedBytes, minHeapBytes)
 	// The buffers are in the heap, so their shares shrink with it.
 	total := heap * 4 / 3
 	budget := memoryBudget{
