@@ -9,5 +9,9 @@ import (
 )
 
 func TestKnownIssueSenderSkipsNoFrameBeforeASlowOwnerIsReplaced(t *testing.T) {
-	assert.Zero(t, streamAcrossSlowOwner(t, 32_000, 32, 16))
+	for _, portBytesPerSecond := range []int{24_000, 28_000, 32_000, 36_000} {
+		for keyframeOffset := 0; keyframeOffset < 32; keyframeOffset++ {
+			assert.Zero(t, streamAcrossSlowOwner(t, portBytesPerSecond, 32, keyframeOffset), "%d bytes/s, keyframe at %d", portBytesPerSecond, keyframeOffset)
+		}
+	}
 }
