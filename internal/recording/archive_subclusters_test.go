@@ -21,11 +21,13 @@ import (
 // has then moved to subcluster 0. Camera 2 is in subcluster 0, and camera 3 in subcluster 1.
 func startDividedArchive(t *testing.T) (dividedCluster, *buckettest.Memory) {
 	c, shared := startDividedCluster(t, "0av 0bv 1a 1b", Config{}, disableCommitTimer), &buckettest.Memory{}
+	c.enableArchive(shared, 0, 1, 2, 3)
+	c.waitForReachability()
+	// A comparison that lists a camera's first object before its manifest is written adopts it, and makes its own subcluster the home.
+	c.waitForArchive(func(status *driver.Status) bool { return status.ComparedAt != 0 })
 	c.recordFrames(storetest.NewStream(1).Frames(0, 50), 2, 3)
 	c.recordFrames(storetest.NewStream(2).Frames(0, 50), 0, 1)
 	c.recordFrames(storetest.NewStream(3).Frames(0, 50), 2, 3)
-	c.enableArchive(shared, 0, 1, 2, 3)
-	c.waitForReachability()
 	c.evictAll()
 	c.recordFrames(storetest.NewStream(1).Frames(50, 100), 0, 1)
 	c.evictAll()

@@ -95,6 +95,10 @@ func TestDeletionIsMeasuredAndAppliedInAllSubclusters(t *testing.T) {
 
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
 	c.waitUntil("the deletion is in the catalog", func() bool { return c.nodes[0].FetchExcerpts(t.Context(), 3)(3).ExpiredBefore != 0 })
+	// The catalog has it once either holder has deleted. A copy that outlives the period would be readable again.
+	c.waitUntil("both holders have deleted their copies", func() bool {
+		return len(c.nodes[2].config.Store.Inventory(0)[3])+len(c.nodes[3].config.Store.Inventory(0)[3]) == 0
+	})
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: 0}))
 	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{3}, TimeRange: moved.Times(0, 50)})
 	require.NoError(t, err)
