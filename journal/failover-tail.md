@@ -61,3 +61,15 @@ two, which rightly go on serving. A viewer then saw the new epoch first, and ano
 
 The simulation did not check the epoch of a delivery against the epochs that had started. With that check, 4 of 400 member seeds failed. Frames now keep the epoch of their acceptance between nodes. One of about 2,600 gateway seeds then found the
 same fault in the history of a promoted member. This may also have been the cause of the nine frames on 60 hosts.
+
+## Whole runs
+
+At commit 6a8705ae on a quiet machine of 32 cores, one run each:
+
+| scenario | seeds | result |
+| --- | --- | --- |
+| `noisy-hosts` | 41, 8101, 8102 | 100, **99.906** and 99.991% on time. Every other target was met. The miss was not traced. |
+| `site-loss` | 44, 8101 | Peak age p99 922 and **1,002** ms. |
+| `site-loss` on ext4 | 44 | Every target was met, with no violation. That disk kept up, so the run does not confirm the cause of the stale frames. |
+
+On a busy machine `far-sites` missed one target on each of its seeds 45, 8101 and 8102: a p99 of 1,083 ms, 99.983% on time, and a p99 of 1,056 ms. `degraded-node` had one picture of 1,612 ms in seed 8102, which was not traced.
