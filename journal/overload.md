@@ -58,6 +58,18 @@ Starting limits after one interval, and smaller batch steps in a late poll, were
 - **The onset decides the rest.** In the run with 96.3%, limits began almost 2 s after the step, and the backlog took 4 s to clear. The controller discards up to 1 s of evidence as a pause of the
   process, and then took one lower sample for a queue that drains. The second no longer applies while most nodes lack CPU. The first stays, because hosts that stall need it.
 
+Single runs of the final rules, by the load in cores:
+
+| machine | version | 1.3 | 1.7 | 2.2 | 2.3 to 2.4 |
+| --- | --- | --- | --- | --- | --- |
+| the busy host | 69c46fe9 | 100% | | | |
+| | d86716cd | | 99.81% (1,000 cameras) | 78.1% (1,250) | |
+| an idle AMD EPYC | 3ca4d82e | | | 97.96% (800) | 58.8% (1,000), 32.2% (1,250) |
+
+The load in cores is a rough measure: a node that has CPU to spare polls more often, and the same 1,000 cameras took 1.7 to 2.3 cores on the busy host. Five more runs on the EPYC, with
+d86716cd and 3ca4d82e, lost 220 to 480 s of CPU time to its host. They had 25 to 99% on time with 800 or 1,000 cameras, three missed their drain limit of 55 s, and several did not finish in 110 s. They are no measure
+of the nominal load. We have no clean, repeated comparison of the two versions.
+
 When the watched video alone does not fit, cameras with a low rate fall to it, the least watched first. Without one, all feeds are late together. Stopping the least watched would keep the
 others live, but takes a picture from a dispatcher who could have had it 2 s late. We did not build that.
 

@@ -64,6 +64,18 @@ queue is then full 0.3 s after a step to 1.7 times the capacity, and a limit nee
 - **A verdict on the route in each scope.** Scopes reset each other, so the tolerance was lost and the limits restarted. It is now made once, by the node that measures the delay.
 - **Ending limits when the throughput is under 60% of the budget.** A node's limits held the throughput of everything down, that scope ended, and the other cameras sent their
   backlog at once, every 8 s. The budget must now also cover what the cameras capture.
+- **Letting the budget of everything grow behind the nodes' own limits.** It reached three times the throughput. When a node's limits ended as a burst, its cameras flooded all ports.
+  A congested node now holds that budget at the capacity, and nothing counts as a burst within a known shortage.
+
+## Result
+
+| scenario, percent on time | d86716cd | 3ca4d82e, with the last correction |
+| --- | --- | --- |
+| `packet-limit` | 97.81 | 99.67; 98.84 with seed 42 |
+| `packet-limit-jumbo` | 98.26 | 99.79 |
+
+These are single runs on the busy host. Nearly all late frames of 3ca4d82e are in the first 4 s of the overload. On an otherwise idle machine, with an overload of 35 s and seed 8203, the two had 99.31 and 99.53%.
+With seed 8202, while that machine's host took a tenth of its CPU time, they had 95.62 and 99.04%.
 
 ## The virtual machines have a queue for each sender
 
