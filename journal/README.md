@@ -69,6 +69,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 
 ## The data plane and its cost
 
+- [The cost after three members](cost-at-the-limit.md)
 - [The cost of the whole county](county-cost.md)
 - [The data plane as shards](data-plane.md)
 - [One event loop](event-loop.md)
@@ -77,6 +78,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [What a camera costs a node](ingest-cost.md)
 - [The mesh's cost, and 20 nodes](mesh-cost.md)
 - [Links on demand, and timeouts between sites](mesh-scope.md)
+- [Letting GOMAXPROCS follow the demand](processor-limit.md)
 
 ## Viewers and playout
 
