@@ -97,8 +97,11 @@ One gap in 300 seeds remains, with a cut link between sites, no quorum and a loa
 | 2ce5fd09 | Member seeds from 2,000,000, stopped early | One failed, by a fault of the check: a copy of a spool had sent a frame in the new epoch, and the original then sent it to the unsealed one. That is the documented limit. |
 | 2ce5fd09 | `test/promises` with `-sites -scale 0.25`, seeds 371001 to 371030, five at a time beside the simulation | All passed. Steady cameras under single faults had 4 gaps, all in one seed, and pictures up to 1.1 s old. |
 | 05d437dc | 40,000 member seeds from 3,000,000, and 6,000 of the three older generators | All passed. |
+| Shortly before 1156695b | `test/promises` with `-sites -scale 0.25`, seeds 381001 to 381030, at a load average of 370 | Nine failed, with the simulator up to 46 s behind: false gap states, failed replays and frames without an acknowledgement, but no acknowledged loss. They passed with less load. Their histories were not kept, so the false gap states are not traced. Six seeds on two cores did not reproduce them, because the simulator then sent almost nothing. |
+| 1156695b | 100,800 member seeds from 6,000,000, with the idle limit of 60 s | All passed. |
+| 1156695b | `test/promises` with `-sites -scale 0.25`, seeds 391001 to 391030, ten at a time | All passed. |
 
-Both failed seeds pass with the corrected checks. Of 34 earlier runs of `test/promises` on an overloaded machine, two failed, each with the simulator seconds behind.
+Both failed member seeds pass with the corrected checks. Of 34 earlier runs of `test/promises` on an overloaded machine, two failed, each with the simulator seconds behind.
 In seed 370012 restarted nodes took over the 3 s that the checker allows, so a timeline truthfully said `unavailable`. It passed at a later commit with less load.
 In seed 370022 the checker was wrong: the simulator dates a backlog before its camera's registration, and a node that has no report of it yet calls that time `never_captured`.
 
