@@ -93,7 +93,10 @@ func TestReportedPositionsExpireUnlessTheyAreHeld(t *testing.T) {
 
 	// A hold keeps the time in which its keyframe may be, which is unknown until the footage arrives.
 	reported.AddFixes(listReports(stream, 6000, 7200))
-	c.waitUntil("the expired fixes are deleted", func() bool { return len(reported.ListTimes(stream.Times(4000, 8000))) == 0 })
+	c.waitUntil("the expired fixes are deleted", func() bool {
+		expired, err := reported.ListFixes(1, stream.Times(4000, 8000), driver.MaxFixes)
+		return err == nil && len(expired)+len(reported.ListTimes(stream.Times(4000, 8000))) == 0
+	})
 	stored, err := reported.ListFixes(1, stream.Times(2700, 8000), driver.MaxFixes)
 	require.NoError(t, err)
 	require.ElementsMatch(t, listReports(stream, 2700, 3000), stored, "the rest of the held minute stays")
