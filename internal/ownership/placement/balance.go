@@ -39,7 +39,7 @@ func (v *View) PlanCameraFlows(now media.Instant) (flows []Flow, isBalancing boo
 	}
 	cameraKbps := max(v.getCameraTraffic(own)/float64(max(v.loads[own.Info.ID].Owned, 1)), CameraKbps)
 	nodes, meanKbps := v.rateNodes(now, v.getCameraTraffic)
-	if !v.cameraPlanner.updateBalancing(now, nodes, cameraKbps/meanKbps) {
+	if !v.cameraPlanner.updateBalancing(now, nodes, meanKbps, cameraKbps) {
 		return nil, false
 	}
 	partners := v.listPartners(now)
@@ -55,7 +55,7 @@ func (v *View) PlanViewerFlows(now media.Instant) []Flow {
 	}
 	feedCount := float64(own.Load.FeedCount)
 	nodes, meanFeedCount := v.rateNodes(now, func(node *Node) float64 { return float64(node.Load.FeedCount) })
-	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, viewerFeedCount/meanFeedCount); own.Health.Stalling && feedCount > 0 {
+	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, meanFeedCount, viewerFeedCount); own.Health.Stalling && feedCount > 0 {
 		return v.planViewerEvacuation(feedCount)
 	} else if !isBalancing || now < v.GetCalmTime() {
 		return nil

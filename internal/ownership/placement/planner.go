@@ -1,12 +1,12 @@
 package placement
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -18,8 +18,8 @@ const (
 	// A node's load is its CPU time, plus trafficCores times its traffic over the mean traffic. The CPU time includes the work of
 	// voters and index nodes. The traffic decides among nodes that are nearly idle, and spreads both cameras and viewers.
 	trafficCores = 0.5
-	// Loads are relative to the mean. Balancing starts when one has been outside this range for imbalanceDuration, and ends when
-	// none differs from another by over loadTolerance.
+	// Loads are relative to the mean. Balancing starts when that of one node has been outside this range for imbalanceDuration, and
+	// ends when it has reached the mean, or differs from no other by over loadTolerance.
 	minLoad, maxLoad  = 0.8, 1.15
 	loadTolerance     = 0.08
 	imbalanceDuration = time.Minute
@@ -47,8 +47,17 @@ type nodeLoad struct {
 
 // planner balances one kind of traffic.
 type planner struct {
-	// balancedAt is when all loads were last in their range, and balancesUntil when the current balancing ends at the latest.
-	balancedAt, balancesUntil media.Instant
+	// imbalances has an entry for each node of the previous plan, which was made at plannedAt.
+	imbalances map[mesh.NodeID]imbalance
+	plannedAt  media.Instant
+}
+
+// imbalance is the history of one node's load.
+type imbalance struct {
+	// inRangeAt is when the load was last in its range, and balancesUntil when the balancing for this node ends at the latest.
+	inRangeAt, balancesUntil media.Instant
+	// isSurplus says that this balancing lowers the load.
+	isSurplus bool
 }
 
 // isBalanced reports whether the node gives and takes traffic for the sake of balance.
@@ -83,29 +92,31 @@ func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nod
 // getArrivalTime returns when the node last became able to take traffic.
 func (n *Node) getArrivalTime() media.Instant { return max(n.TrustedAt(), n.fitSince) }
 
-// updateBalancing reports whether traffic should move. A node that has just arrived or recovered lacks load for a known reason, if it came
-// after the others or has under half their traffic. So it does not wait for imbalanceDuration. slack is the traffic of one typical item over the mean traffic.
-func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, slack float64) bool {
-	if !slices.ContainsFunc(nodes, func(node nodeLoad) bool { return node.load+slack < minLoad || node.load-slack > maxLoad }) {
-		p.balancedAt = now
-	}
-	firstArrivedAt, meanTraffic := media.Never, 0.0
+// updateBalancing reports whether traffic should move. A node that has under half of meanTraffic at the moment at which it arrives or
+// recovers lacks load for a known reason, and does not wait for imbalanceDuration. item is the traffic of one typical camera or viewer.
+func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, meanTraffic, item float64) (isBalancing bool) {
+	lowest, highest, slack := math.Inf(1), 0.0, item/meanTraffic
 	for _, node := range nodes {
-		firstArrivedAt, meanTraffic = min(firstArrivedAt, node.getArrivalTime()), meanTraffic+node.traffic/float64(len(nodes))
+		lowest, highest = min(lowest, node.load), max(highest, node.load)
 	}
-	hasEmptyNewcomer := slices.ContainsFunc(nodes, func(node nodeLoad) bool {
-		arrivedAt := node.getArrivalTime()
-		return node.load+slack < minLoad && now.Sub(arrivedAt) < imbalanceDuration &&
-			(arrivedAt.Sub(firstArrivedAt) > StableDuration || node.traffic < meanTraffic/2)
-	})
-	compareLoads := func(a, b nodeLoad) int { return cmp.Compare(a.load, b.load) }
-	switch {
-	case hasEmptyNewcomer || now.Sub(p.balancedAt) >= imbalanceDuration:
-		p.balancesUntil = now.Add(imbalanceDuration)
-	case len(nodes) == 0 || slices.MaxFunc(nodes, compareLoads).load-slices.MinFunc(nodes, compareLoads).load <= max(loadTolerance, slack):
-		p.balancesUntil = 0
+	imbalances := make(map[mesh.NodeID]imbalance, len(nodes))
+	for _, node := range nodes {
+		state, exists := p.imbalances[node.Info.ID]
+		isInRange := node.load+slack >= minLoad && node.load-slack <= maxLoad
+		if isInRange || !exists {
+			state.inRangeAt = now
+		}
+		isEmptyNewcomer := node.getArrivalTime() > p.plannedAt && node.traffic < meanTraffic/2 && node.load+slack < minLoad
+		switch tolerance := max(loadTolerance, slack); {
+		case isEmptyNewcomer || now.Sub(state.inRangeAt) >= imbalanceDuration:
+			state.balancesUntil, state.isSurplus = now.Add(imbalanceDuration), node.load > 1
+		case state.isSurplus && node.load <= max(1, lowest+tolerance), !state.isSurplus && node.load >= min(1, highest-tolerance):
+			state.balancesUntil = 0
+		}
+		imbalances[node.Info.ID], isBalancing = state, isBalancing || now < state.balancesUntil
 	}
-	return now < p.balancesUntil
+	p.imbalances, p.plannedAt = imbalances, now
+	return isBalancing
 }
 
 // divideSurplus divides the surplus of own among the nodes below the mean that canTake, in proportion to what each lacks. All

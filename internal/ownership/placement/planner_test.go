@@ -221,3 +221,39 @@ func TestNodesThatStartTogetherIgnoreABriefImbalance(t *testing.T) {
 	m.runFor(40 * time.Second)
 	assert.Zero(t, m.moveCount)
 }
+
+func TestNodeThatArrivedBeforeTheCamerasIgnoresABriefImbalance(t *testing.T) {
+	m := newLoadModel(2, 0, 0)
+	m.nodes = append(m.nodes, &modelNode{view: NewView(mesh.Member{Node: 3, Process: 1})})
+	m.runFor(5 * time.Second)
+	for _, node := range m.nodes {
+		node.cameras = slices.Repeat([]float64{1500}, 300)
+	}
+	m.nodes[0].extraMillicores, m.nodes[1].extraMillicores = 600, 600
+	m.runFor(40 * time.Second)
+	assert.Zero(t, m.moveCount)
+}
+
+func TestBriefImbalancesOfDifferentNodesMoveNothing(t *testing.T) {
+	m := newLoadModel(6, 1000, 500)
+	for _, node := range m.nodes {
+		node.extraMillicores = 1500
+		m.runFor(30 * time.Second)
+		node.extraMillicores = 0
+	}
+	assert.Zero(t, m.moveCount)
+}
+
+func TestNodeThatKeptMostCamerasWhileItWasDegradedGetsNoneForAMinute(t *testing.T) {
+	m := newLoadModel(4, 600, 0)
+	m.nodes[0].health.Degraded = true
+	m.runFor(5 * time.Second)
+	for index, cameraCount := range []int{360, 680, 680, 680} {
+		m.nodes[index].cameras = slices.Repeat([]float64{1500}, cameraCount)
+	}
+	m.nodes[0].health.Degraded = false
+	m.runFor(imbalanceDuration)
+	assert.Zero(t, m.moveCount)
+	m.runFor(imbalanceDuration)
+	assert.InEpsilon(t, 600, len(m.nodes[0].cameras), 0.1)
+}
