@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"math"
 	"net"
 	"net/netip"
 	"strings"
@@ -10,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
@@ -118,8 +118,9 @@ func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 		},
 	}
 	if link := c.principal.Link; link != nil {
-		period := media.TimeRange{Start: link.CreatedAt, End: math.MaxInt64}
-		access.NewFrameFilter = func() func(*media.Frame) bool { return newGuestFilter(link, period).admitFrame }
+		access.NewFrameFilter = func(after media.SeriesSequences) func(*fanout.Item) bool {
+			return newLiveGuestFilter(link, after).admitItem
+		}
 		access.MaxSubscriptions = len(link.Cameras)
 	}
 	return access

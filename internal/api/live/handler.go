@@ -62,9 +62,9 @@ type Access struct {
 	OnView func(media.CameraID)
 	// OnViewEnd is called once for each OnView, when that subscription ends.
 	OnViewEnd func(media.CameraID)
-	// NewFrameFilter, unless it is nil, returns the filter of a new subscription. The viewer gets only the frames for which
-	// that returns true, and it may remove their payloads.
-	NewFrameFilter func() func(*media.Frame) bool
+	// NewFrameFilter, unless it is nil, returns the filter of a subscription that resumes after the given sequences. The viewer
+	// gets only the items for which that returns true. It may remove their payloads, and extends their gaps over the others.
+	NewFrameFilter func(after media.SeriesSequences) func(*fanout.Item) bool
 	// MaxSubscriptions, unless it is zero, replaces protocol.MaxSubscriptions.
 	MaxSubscriptions int
 }

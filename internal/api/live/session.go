@@ -31,7 +31,7 @@ type feed struct {
 	camera media.CameraID
 	state  feedState
 	// admitFrame is from Access.NewFrameFilter, or nil.
-	admitFrame func(*media.Frame) bool
+	admitFrame func(*fanout.Item) bool
 }
 
 // session is one connection.
@@ -197,12 +197,12 @@ func (s *session) queueFrames(now media.Instant) {
 			})
 		}
 		if s.access.NewFrameFilter != nil {
-			filtered := item.Frame // A pointer into item would cost every viewer an allocation for each frame.
+			filtered := item // A pointer into item would cost every viewer an allocation for each frame.
 			if !s.feeds[item.Subscription].admitFrame(&filtered) {
-				filtered.ReleasePayload()
+				filtered.Frame.ReleasePayload()
 				continue
 			}
-			item.Frame = filtered
+			item = filtered
 		}
 		s.writer.writeFrame(now, &protocol.Frame{
 			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,
@@ -294,7 +294,7 @@ func (s *session) openFeed(request receivedRequest) error {
 	})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
 	if s.access.NewFrameFilter != nil {
-		s.feeds[request.Subscription].admitFrame = s.access.NewFrameFilter()
+		s.feeds[request.Subscription].admitFrame = s.access.NewFrameFilter(request.LastSequences())
 	}
 	s.handler.feedCount.Add(1)
 	s.access.OnView(request.Camera)

@@ -53,9 +53,9 @@ func (f *Feed) FollowFrames(ctx context.Context, handleFrame func(*fanout.Item) 
 		IsOnLowRate: isLow,
 		IsGuest:     f.Access.NewFrameFilter != nil,
 	})
-	admitFrame := func(*media.Frame) bool { return true }
+	admitFrame := func(*fanout.Item) bool { return true }
 	if f.Access.NewFrameFilter != nil {
-		admitFrame = f.Access.NewFrameFilter()
+		admitFrame = f.Access.NewFrameFilter(media.SeriesSequences{})
 	}
 	ticker := time.NewTicker(CheckInterval)
 	defer ticker.Stop()
@@ -76,7 +76,7 @@ func (f *Feed) FollowFrames(ctx context.Context, handleFrame func(*fanout.Item) 
 			case <-ticker.C:
 			case <-ctx.Done():
 			}
-		} else if (item.Frame.Track == f.Track || item.Frame.Track == media.TrackAudio) && admitFrame(&item.Frame) {
+		} else if (item.Frame.Track == f.Track || item.Frame.Track == media.TrackAudio) && admitFrame(&item) {
 			if err := handleFrame(&item); err != nil {
 				return err
 			}
