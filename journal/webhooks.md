@@ -29,6 +29,30 @@ A wrong view costs a duplicate, which the format lets receivers skip.
 
 A webhook's events and groups cannot change. Otherwise two nodes with different revisions of the registry would disagree on what is pending.
 
+## Refused messages and the shared backoff
+
+A failing lane repeats one event every 30 s, so that a receiver that is down gets few requests. At first all events took turns for that. A test by hand answered 400 to
+20 alerts, and 35 s later 500 for 4 s to another: it got no repetition for 102 s, because it stood behind the 20.
+
+| option | outcome |
+| --- | --- |
+| No shared backoff for alerts | A receiver that is down gets a request for each pending alert every 30 s from each node. The existing bound forbids that. |
+| The fewest failures first | The shared backoff keeps the counts of the 20 at one or two, so the new alert is level with them after one attempt. |
+| The newest first | The others starve behind a new message that is refused. |
+| Three groups, each with its own backoff | Chosen. The first five attempts of an urgent event share none. Later ones share one, and refused events another. |
+
+In the model the alert now arrives within 4 s of the end of that outage, also if the 20 got status 500, and within 30 s of the end of one of 10 minutes. Messages that always get a 5xx
+cannot be told from an outage, so they still take turns with an alert that has failed five times.
+
+The first version let a node repeat an old event while it left a new one to a peer. Its success made it the first node, so it sent the new one too: 3 duplicates in 200 runs
+of the model, against none in 400 before. An untried event now holds back the later groups, and 600 runs had none.
+
+## A deleted webhook
+
+A node that was paused during a deletion woke with a repetition due, and sent it before its copy of the registry had caught up (3 of 3). An event older than a second is now sent
+only after a linearizable read, which all requests of that second share. The read gives up after 2 s, since alerts must go out without a quorum. A new event skips it, so the latency
+of an alert does not depend on an election. Detecting the pause by the clock instead would have missed a short partition.
+
 ## Secrets
 
 The registry has only a salt. The signing key is derived from it and the cluster's secret, so the copies of the control state on the data disks hold no key.

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	resultDelivered = "delivered"
 	resultFailed    = "failed"
 )
+
+var errEndpointChanged = errors.New("the webhook was deleted or given another target")
 
 // dispatcher connects the outbox with the table, the detectors and the network. One goroutine uses it.
 type dispatcher struct {
@@ -177,10 +180,18 @@ func (s *Service) publishEvents(events []*event) {
 	s.table.PutEntries(entries...)
 }
 
+// sendEvent does not let a new event wait for the control state. An older one may be pending on a node that was paused while its
+// webhook was deleted or given another URL.
 func (d *dispatcher) sendEvent(ctx context.Context, started attempt, now clock) {
-	target, keys := d.senders[started.endpoint.ID], d.service.listSigningKeys(started.endpoint)
+	s, target := d.service, d.senders[started.endpoint.ID]
 	d.requests.Go(func() {
-		started.err = target.sendMessage(ctx, keys, started.event.ID, started.event.Body, now.cluster.Time())
+		if now.cluster.Sub(started.event.Time) >= maxRegistryAge {
+			s.refreshRegistry(ctx)
+		}
+		started.err = errEndpointChanged
+		if row, exists := s.endpoints.Get(started.endpoint.Name); exists && row.Value.hasTargetOf(started.endpoint) {
+			started.err = target.sendMessage(ctx, s.listSigningKeys(&row.Value), started.event.ID, started.event.Body, s.config.Now().Time())
+		}
 		select {
 		case d.finished <- started:
 		case <-ctx.Done():
@@ -190,12 +201,15 @@ func (d *dispatcher) sendEvent(ctx context.Context, started attempt, now clock) 
 
 func (d *dispatcher) finishAttempt(ctx context.Context, finished attempt) {
 	s, result := d.service, resultDelivered
-	if finished.err != nil {
+	if errors.Is(finished.err, errEndpointChanged) {
+		finished.lane.finishAttempt(finished, time.Now()) // The outbox keeps this lane only if the change was undone at once.
+		return
+	} else if finished.err != nil {
 		if ctx.Err() != nil {
 			return // The receiver is not at fault.
 		}
 		result, finished.err = resultFailed, fmt.Errorf("from %s: %w", s.config.NodeName, finished.err)
-		if finished.lane.failureCount == 0 {
+		if finished.group.failureCount == 0 {
 			s.config.Logger.Warn("a webhook's message failed and will be repeated", "webhook", finished.endpoint.Name, "error", finished.err)
 		}
 	}

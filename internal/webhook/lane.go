@@ -16,6 +16,8 @@ const (
 	// The pause after a failure doubles from minBackoff to maxBackoff.
 	minBackoff = 2 * time.Second
 	maxBackoff = 30 * time.Second
+	// earlyAttemptCount is the number of attempts until the pause of an event reaches maxBackoff.
+	earlyAttemptCount = 5
 )
 
 // laneKind separates the events of cameras, of which a storm makes thousands, from those that must not wait behind them.
@@ -46,6 +48,8 @@ type subjectQueue struct {
 	// dueAt is when this node learned of the first event, or may repeat it.
 	dueAt        time.Time
 	failureCount int
+	// wasRefused is set once the receiver has refused the first event.
+	wasRefused bool
 	// heapIndex is -1 while a request is in flight.
 	heapIndex int
 }
@@ -76,23 +80,49 @@ func (h *queueHeap) Pop() any {
 	return last
 }
 
-// lane schedules one node's attempts for one kind of event of one webhook. It does no I/O.
-//
-// Each event backs off by itself, so one that the receiver refuses delays only its own subject. While the latest attempt has failed,
-// the lane also backs off as a whole, and repeats one event at a time. A new urgent event never waits for that.
-type lane struct {
-	kind          laneKind
-	queues        map[subject]*subjectQueue
+// retryGroup has the queues of a lane that share a backoff, so that the requests to a failing receiver do not grow with the backlog.
+type retryGroup struct {
 	waiting       queueHeap
-	pendingCount  int
 	inFlightCount int
 	failureCount  int
 	retryAt       time.Time
+}
+
+// The groups of a lane, in their order of precedence.
+const (
+	// groupEarly has the urgent events until earlyAttemptCount attempts have failed. They wait for no other event.
+	groupEarly = iota
+	groupOrdinary
+	// groupRefused has the events that the receiver has refused. Their failures say nothing about other events.
+	groupRefused
+	groupCount
+)
+
+// lane schedules one node's attempts for one kind of event of one webhook. It does no I/O.
+//
+// Each event backs off by itself. While the latest attempt of its group has failed, the group also backs off as a whole, and repeats
+// one event at a time.
+type lane struct {
+	kind          laneKind
+	queues        map[subject]*subjectQueue
+	groups        [groupCount]retryGroup
+	pendingCount  int
+	inFlightCount int
 	// peerDeliveredAt is when this node learned of the latest delivery by another.
 	peerDeliveredAt time.Time
 }
 
 func newLane(kind laneKind) *lane { return &lane{kind: kind, queues: map[subject]*subjectQueue{}} }
+
+func (l *lane) findGroup(queue *subjectQueue) *retryGroup {
+	switch {
+	case l.kind == laneUrgent && queue.failureCount < earlyAttemptCount:
+		return &l.groups[groupEarly]
+	case queue.wasRefused:
+		return &l.groups[groupRefused]
+	}
+	return &l.groups[groupOrdinary]
+}
 
 func insertByTime(events []*event, added *event) []*event {
 	position, _ := slices.BinarySearchFunc(events, added, func(a, b *event) int {
@@ -108,7 +138,7 @@ func (l *lane) addEvent(added *event, now time.Time) {
 		return
 	}
 	l.queues[added.Subject] = &subjectQueue{events: []*event{added}, dueAt: now}
-	heap.Push(&l.waiting, l.queues[added.Subject])
+	l.releaseQueue(added.Subject, l.queues[added.Subject])
 }
 
 // removeEvent reports whether removed was pending.
@@ -119,11 +149,11 @@ func (l *lane) removeEvent(removed *event, now time.Time) bool {
 	}
 	isInFlight := queue.heapIndex < 0
 	if !isInFlight {
-		heap.Remove(&l.waiting, queue.heapIndex)
+		heap.Remove(&l.findGroup(queue).waiting, queue.heapIndex)
 	}
 	position := slices.Index(queue.events, removed)
 	if queue.events, l.pendingCount = slices.Delete(queue.events, position, position+1), l.pendingCount-1; position == 0 && queue.failureCount > 0 {
-		queue.dueAt, queue.failureCount = now, 0
+		queue.dueAt, queue.failureCount, queue.wasRefused = now, 0, false
 	}
 	if !isInFlight {
 		l.releaseQueue(removed.Subject, queue)
@@ -135,41 +165,62 @@ func (l *lane) releaseQueue(about subject, queue *subjectQueue) {
 	if len(queue.events) == 0 {
 		delete(l.queues, about)
 	} else {
-		heap.Push(&l.waiting, queue)
+		heap.Push(&l.findGroup(queue).waiting, queue)
 	}
 }
 
-// startAttempt returns the next event to send, or nil. delay is how long this node leaves an event to the nodes before it, counted
-// from the later of its due time and their latest delivery.
-func (l *lane) startAttempt(now time.Time, delay time.Duration) *event {
-	if len(l.waiting) == 0 || l.inFlightCount >= maxInFlight {
-		return nil
+// startAttempt returns the next request, whose event is nil if there is none. delay is how long this node leaves an event to the nodes
+// before it, counted from the later of its due time and their latest delivery.
+func (l *lane) startAttempt(now time.Time, delay time.Duration) attempt {
+	if l.inFlightCount >= maxInFlight || now.Sub(l.peerDeliveredAt) < delay {
+		return attempt{}
 	}
-	next := l.waiting[0]
-	isBackingOff := l.failureCount > 0 && (l.inFlightCount > 0 || now.Before(l.retryAt))
-	if now.Sub(next.dueAt) < delay || now.Sub(l.peerDeliveredAt) < delay || isBackingOff && (l.kind != laneUrgent || next.failureCount > 0) {
-		return nil
+	for index := range l.groups {
+		group := &l.groups[index]
+		if len(group.waiting) == 0 {
+			continue
+		}
+		next := group.waiting[0]
+		if now.Sub(next.dueAt) < delay {
+			if next.failureCount == 0 {
+				break // A delivery would make this node the first while another is sending next.
+			}
+			continue
+		}
+		isBackingOff := group.inFlightCount > 0 || now.Before(group.retryAt)
+		if index == groupEarly { // Repetitions that time out leave requests for new events.
+			isBackingOff = next.failureCount > 0 && l.inFlightCount >= maxInFlight/2
+		}
+		if group.failureCount == 0 || !isBackingOff {
+			l.inFlightCount++
+			group.inFlightCount++
+			return attempt{lane: l, group: group, event: heap.Pop(&group.waiting).(*subjectQueue).events[0]}
+		}
 	}
-	heap.Pop(&l.waiting)
-	l.inFlightCount++
-	return next.events[0]
+	return attempt{}
 }
 
-// finishAttempt must follow each event of startAttempt. After a success, removeEvent must have preceded it.
-func (l *lane) finishAttempt(sent *event, hasFailed bool, now time.Time) {
-	queue := l.queues[sent.Subject]
+// finishAttempt must follow each request of startAttempt. After a success, removeEvent must have preceded it.
+func (l *lane) finishAttempt(finished attempt, now time.Time) {
+	queue, group := l.queues[finished.event.Subject], finished.group
 	l.inFlightCount--
-	if !hasFailed {
-		l.failureCount = 0
-	} else if l.failureCount == 0 || !now.Before(l.retryAt) { // Concurrent failures count as one.
-		l.failureCount++
-		l.retryAt = now.Add(computeBackoff(l.failureCount))
+	group.inFlightCount--
+	switch {
+	case finished.err == nil:
+		for index := range l.groups {
+			l.groups[index].failureCount = 0
+		}
+	case isRefusal(finished.err) && group == &l.groups[groupOrdinary]: // The receiver works, and the event leaves this group.
+		group.failureCount = 0
+	case group.failureCount == 0 || !now.Before(group.retryAt): // Concurrent failures count as one.
+		group.failureCount++
+		group.retryAt = now.Add(computeBackoff(group.failureCount))
 	}
-	if hasFailed && len(queue.events) > 0 && queue.events[0] == sent {
+	if finished.err != nil && len(queue.events) > 0 && queue.events[0] == finished.event {
 		queue.failureCount++
-		queue.dueAt = now.Add(computeBackoff(queue.failureCount))
+		queue.dueAt, queue.wasRefused = now.Add(computeBackoff(queue.failureCount)), queue.wasRefused || isRefusal(finished.err)
 	}
-	l.releaseQueue(sent.Subject, queue)
+	l.releaseQueue(finished.event.Subject, queue)
 }
 
 // findOldest returns the time of the oldest pending event, or 0.

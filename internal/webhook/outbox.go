@@ -57,7 +57,7 @@ func (o *outbox) setEndpoints(endpoints []*endpoint, now clock) {
 	previous := o.receivers
 	o.receivers = make(map[endpointID]*receiver, len(endpoints))
 	for _, e := range endpoints {
-		if known := previous[e.ID]; known != nil && known.endpoint.URL == e.URL && known.endpoint.CACertificate == e.CACertificate {
+		if known := previous[e.ID]; known != nil && known.endpoint.hasTargetOf(e) {
 			known.endpoint, o.receivers[e.ID] = e, known
 			continue
 		}
@@ -138,6 +138,7 @@ func (o *outbox) computeDelay(id endpointID, kind laneKind, running []mesh.NodeI
 type attempt struct {
 	endpoint *endpoint
 	lane     *lane
+	group    *retryGroup
 	event    *event
 	err      error
 }
@@ -146,12 +147,13 @@ type attempt struct {
 func (o *outbox) startAttempts(running []mesh.NodeID, now clock) (attempts []attempt) {
 	for id, r := range o.receivers {
 		for kind, l := range r.lanes {
-			if len(l.waiting) == 0 {
+			if l.pendingCount == 0 {
 				continue
 			}
 			delay := o.computeDelay(id, laneKind(kind), running)
-			for next := l.startAttempt(now.local, delay); next != nil; next = l.startAttempt(now.local, delay) {
-				attempts = append(attempts, attempt{endpoint: r.endpoint, lane: l, event: next})
+			for next := l.startAttempt(now.local, delay); next.event != nil; next = l.startAttempt(now.local, delay) {
+				next.endpoint = r.endpoint
+				attempts = append(attempts, next)
 			}
 		}
 	}
@@ -165,7 +167,7 @@ func (o *outbox) finishAttempt(finished attempt, now clock) (entries []entry) {
 		entries = append(entries, entry{Key: key{Event: finished.event.ID, Endpoint: id}, Value: value{Time: finished.event.Time}})
 		o.applyEntry(entries[0], now)
 	}
-	finished.lane.finishAttempt(finished.event, finished.err != nil, now.local)
+	finished.lane.finishAttempt(finished, now.local)
 	return append(entries, o.editReport(id, finished.lane.kind, now, func(r *report) {
 		if r.IsFailing = finished.err != nil; r.IsFailing {
 			r.FailedAt, r.Error = now.cluster, finished.err.Error()

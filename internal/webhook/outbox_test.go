@@ -233,6 +233,61 @@ func TestRefusedEventDelaysOnlyItsOwnSubject(t *testing.T) {
 	assert.True(t, m.outboxes[1].describeDeliveries(m.now.cluster)[1].Failing)
 }
 
+func TestRefusedEventsDoNotDelayTheRepetitionOfAnother(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		kind          subjectKind
+		status        statusError
+		outage, limit time.Duration
+	}{
+		{"brief outage", subjectAlert, 400, 4 * time.Second, 4 * time.Second},
+		{"brief outage after status 500", subjectAlert, 500, 4 * time.Second, 4 * time.Second},
+		{"long outage", subjectAlert, 400, 10 * time.Minute, maxBackoff + modelStep},
+		{"brief outage of cameras", subjectCamera, 400, 4 * time.Second, 4 * time.Second},
+		{"no outage of cameras", subjectCamera, 400, 0, 2 * modelStep},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			m := newModel()
+			var outageEnd time.Time
+			m.answer = func(_ mesh.NodeID, e *event) (time.Duration, error) {
+				if m.now.local.Before(outageEnd) {
+					return 0, statusError(500)
+				} else if e.Subject.Camera < 20 {
+					return 0, test.status
+				}
+				return 0, nil
+			}
+			for camera := range media.CameraID(20) {
+				m.addEvent(test.kind, camera)
+			}
+			m.runFor(35 * time.Second)
+			outageEnd = m.now.local.Add(test.outage)
+			later := m.addEvent(test.kind, 99)
+			m.runFor(test.outage + 5*time.Minute)
+			accepted := m.listAccepted(later) // The repetitions of two nodes can coincide.
+			require.NotEmpty(t, accepted)
+			assert.LessOrEqual(t, accepted[0].startedAt.Sub(outageEnd), test.limit)
+
+			m.answer = newModel().answer
+			m.runFor(time.Minute)
+			assert.Zero(t, m.outboxes[1].describeDeliveries(m.now.cluster)[1].PendingCount)
+		})
+	}
+}
+
+func TestReceiverThatRefusesEverythingGetsFewRepetitions(t *testing.T) {
+	m := newModel()
+	m.answer = func(mesh.NodeID, *event) (time.Duration, error) { return 0, statusError(401) }
+	for camera := range media.CameraID(1000) {
+		m.addEvent(subjectCamera, camera)
+		m.addEvent(subjectAlert, camera%20)
+	}
+	m.runFor(90 * time.Second)
+	m.history = nil
+	m.runFor(10 * time.Minute)
+	assert.LessOrEqual(t, len(m.history), 3*int(laneCount)*int(10*time.Minute/(maxBackoff*3/4)+1))
+}
+
 func TestLaneStaysWithANodeThatReachesTheReceiver(t *testing.T) {
 	m := newModel()
 	m.answer = func(node mesh.NodeID, _ *event) (time.Duration, error) {

@@ -32,6 +32,10 @@ const (
 	maxClockError = 2 * time.Second
 	// secretOverlap is how long after a rotation messages also carry the signature of the previous secret.
 	secretOverlap = 24 * time.Hour
+	// maxRegistryAge bounds how long after a change a node that reaches a quorum sends by the previous registry.
+	maxRegistryAge = time.Second
+	// refreshTimeout is short, because alerts are sent without a quorum too.
+	refreshTimeout = 2 * time.Second
 )
 
 var (
@@ -62,10 +66,30 @@ func (e *endpoint) getStart(now media.Timestamp) media.Timestamp {
 	return e.CreatedAt
 }
 
+// hasTargetOf reports whether e and other are versions of one webhook that send to the same receiver.
+func (e *endpoint) hasTargetOf(other *endpoint) bool {
+	return e.ID == other.ID && e.URL == other.URL && e.CACertificate == other.CACertificate
+}
+
 // isReceiverOf reports whether e must get the event.
 func (e *endpoint) isReceiverOf(candidate *event, now media.Timestamp) bool {
 	return candidate.Time >= e.getStart(now) && slices.Contains(e.Events, candidate.Type) &&
 		(candidate.Group == "" || auth.Grant{Groups: e.Groups}.CoversGroup(candidate.Group))
+}
+
+// refreshRegistry waits until s.endpoints has every commit, unless that was tried within maxRegistryAge.
+func (s *Service) refreshRegistry(ctx context.Context) {
+	s.refreshMutex.Lock()
+	defer s.refreshMutex.Unlock()
+	if time.Since(s.refreshedAt) < maxRegistryAge {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if err := s.config.Store.Sync(ctx); err != nil {
+		s.config.Logger.Debug("sending by a list of webhooks that may be outdated", "error", err)
+	}
+	s.refreshedAt = time.Now()
 }
 
 func (s *Service) deriveKey(salt string) []byte {

@@ -88,6 +88,19 @@ func FormatTarget(webhook client.NewWebhook) string {
 	return fmt.Sprintf("%s, to %s://%s", strings.ToLower(webhook.Name), target.Scheme, target.Host)
 }
 
+// statusError is the status of an answer that does not accept a message.
+type statusError int
+
+func (e statusError) Error() string {
+	return fmt.Sprintf("the receiver answered with status %d", int(e))
+}
+
+// isRefusal reports whether the receiver has blamed the message, and not its own state or load.
+func isRefusal(err error) bool {
+	var status statusError
+	return errors.As(err, &status) && status/100 == 4 && status != http.StatusRequestTimeout && status != http.StatusTooManyRequests
+}
+
 // sender posts messages to one URL. It is safe for concurrent use.
 type sender struct {
 	url, caCertificate string
@@ -145,7 +158,7 @@ func (s *sender) sendMessage(ctx context.Context, keys [][]byte, id eventID, bod
 	defer response.Body.Close()
 	_, _ = io.Copy(io.Discard, io.LimitReader(response.Body, maxResponseSize)) // This only keeps the connection.
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
+		return statusError(response.StatusCode)
 	}
 	return nil
 }

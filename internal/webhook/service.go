@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -81,6 +82,9 @@ type Service struct {
 	deliveries          atomic.Pointer[map[endpointID]client.WebhookDelivery]
 	attemptCounts       *prometheus.CounterVec
 	abandonedCount      prometheus.Counter
+
+	refreshMutex sync.Mutex // It guards refreshedAt, and is held during a call of the store.
+	refreshedAt  time.Time
 
 	mutex sync.Mutex // A leaf lock, taken after that of table.
 	// inbox has the entries that table has stored and the dispatcher has not applied. hasDropped is set if table has dropped any.

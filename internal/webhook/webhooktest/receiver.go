@@ -38,7 +38,9 @@ type Receiver struct {
 	mutex    sync.Mutex
 	verifier *standardwebhooks.Webhook
 	status   int
-	messages []Message
+	// requestCount includes the requests that were refused.
+	requestCount int
+	messages     []Message
 }
 
 // NewReceiver returns a Receiver that refuses every message until SetSecret.
@@ -70,7 +72,7 @@ func (r *Receiver) receiveMessage(w http.ResponseWriter, request *http.Request) 
 	body, err := io.ReadAll(request.Body)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err != nil || r.verifier == nil {
+	if r.requestCount++; err != nil || r.verifier == nil {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
@@ -80,6 +82,13 @@ func (r *Receiver) receiveMessage(w http.ResponseWriter, request *http.Request) 
 	if w.WriteHeader(r.status); r.status == http.StatusNoContent {
 		r.messages = append(r.messages, message)
 	}
+}
+
+// CountRequests returns the number of requests, accepted or not.
+func (r *Receiver) CountRequests() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.requestCount
 }
 
 // ListMessages returns the accepted messages in their order, with any repetitions.
