@@ -24,6 +24,8 @@ type GatewayReport struct {
 	RefusedCameras []CameraID `json:"refused_cameras,omitempty"`
 	CameraCount    int        `json:"camera_count"`
 	BacklogBytes   int64      `json:"backlog_bytes"`
+	// FinishedRequests are the Requests of the assignment for whose cameras this gateway has neither a source nor a backlog.
+	FinishedRequests []GatewayRequest `json:"finished_requests,omitempty"`
 	// IsStopping passes the gateway's cameras to the others at once.
 	IsStopping bool `json:"stopping,omitempty"`
 	// NeedsCurrentState makes the node wait for the latest commit, which may have issued a secret.
@@ -43,6 +45,14 @@ type GatewayAssignment struct {
 	HasPeers bool `json:"has_peers,omitempty"`
 	// Cameras has every gateway camera whose secret is valid, by ID.
 	Cameras []AssignedCamera `json:"cameras,omitempty"`
+	// Requests has open footage requests of the cameras that push.
+	Requests []GatewayRequest `json:"requests,omitempty"`
+}
+
+// GatewayRequest identifies a FootageRequest.
+type GatewayRequest struct {
+	Camera CameraID `json:"camera"`
+	ID     uint32   `json:"id"`
 }
 
 // AssignedCamera is one camera of a GatewayAssignment.

@@ -3110,6 +3110,10 @@ components:
           type: string
         has_peers:
           type: boolean
+        requests:
+          items:
+            $ref: "#/components/schemas/GatewayRequest"
+          type: array
         stream_key:
           type: string
       required:
@@ -3181,6 +3185,10 @@ components:
           type: integer
         endpoints:
           $ref: "#/components/schemas/GatewayEndpoints"
+        finished_requests:
+          items:
+            $ref: "#/components/schemas/GatewayRequest"
+          type: array
         needs_current_state:
           type: boolean
         pull_networks:
@@ -3202,6 +3210,16 @@ components:
         - endpoints
         - camera_count
         - backlog_bytes
+      type: object
+    GatewayRequest:
+      properties:
+        camera:
+          type: integer
+        id:
+          type: integer
+      required:
+        - camera
+        - id
       type: object
     GatewaySource:
       properties:

@@ -21,6 +21,7 @@ const spoolNameFormat = "camera-%d"
 type assignment struct {
 	digest   string
 	hasPeers bool
+	requests []client.GatewayRequest
 	// streamKey lacks the camera and the private key. Its addresses are nil until the first report.
 	streamKey wire.StreamKey
 	byID      map[media.CameraID]assignedCamera
@@ -37,7 +38,7 @@ type assignedCamera struct {
 
 func newAssignment(received client.GatewayAssignment) *assignment {
 	a := &assignment{
-		digest: received.Digest, hasPeers: received.HasPeers,
+		digest: received.Digest, hasPeers: received.HasPeers, requests: received.Requests,
 		byID: map[media.CameraID]assignedCamera{}, bySecret: map[wire.PublicKey]assignedCamera{},
 	}
 	if a.streamKey, _ = wire.ParseStreamKey(received.StreamKey); len(a.streamKey.Addresses) == 0 {
@@ -125,4 +126,5 @@ func (g *gateway) resumeBacklogs(current *assignment) {
 			g.mutex.Unlock()
 		}
 	}
+	g.hasResumedBacklogs.Store(true)
 }

@@ -46,6 +46,8 @@ type gateway struct {
 	outdated   atomic.Pointer[assignment]
 	reporter   reporter
 	isStopping atomic.Bool
+	// hasResumedBacklogs says that every spool with frames has a worker.
+	hasResumedBacklogs atomic.Bool
 
 	// workerContext outlasts the listeners, for the hand-over.
 	workerContext context.Context

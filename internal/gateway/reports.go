@@ -158,6 +158,11 @@ func (g *gateway) buildReport() client.GatewayReport {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	for _, request := range g.assignment.Load().requests {
+		if g.hasResumedBacklogs.Load() && g.workers[request.Camera] == nil {
+			report.FinishedRequests = append(report.FinishedRequests, request)
+		}
+	}
 	for camera, refusedAt := range g.refusedAt {
 		if time.Since(refusedAt) > refusalDuration {
 			delete(g.refusedAt, camera)

@@ -10,6 +10,7 @@ func (n *node) buildGateways() *registry.Service {
 		Fleet:         n.fleet,
 		Ownership:     n.ownership,
 		Index:         n.index,
+		Requests:      n.upload,
 		ListAddresses: n.cluster.Nodes().ListViewerAddresses,
 		AuthorityPEM:  n.cluster.GetAuthorityPEM(),
 		SigningKey:    n.cluster.Secrets().SignInKey,

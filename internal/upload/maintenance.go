@@ -37,16 +37,7 @@ func (s *Service) runMaintenance(ctx context.Context) {
 // listCompletions returns the writes that complete the uploaded requests of this node's cameras.
 func (s *Service) listCompletions() (ops []control.Op) {
 	for _, camera := range s.listOpenCameras() {
-		row, _ := s.requests.Get(formatRowName(camera))
-		requests, now := slices.Clone(row.Value), s.config.Now()
-		for index, request := range requests {
-			if request.IsOpen() && s.config.IsUploaded(camera, request) {
-				requests[index].CompletedAt = now
-			}
-		}
-		if !slices.Equal(requests, row.Value) {
-			ops = append(ops, newRequestsOp(row, requests, now))
-		}
+		ops = s.appendCompletion(ops, camera, func(request Request) bool { return s.config.IsUploaded(camera, request) })
 	}
 	return ops
 }

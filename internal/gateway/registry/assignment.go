@@ -41,6 +41,7 @@ func (s *Service) HandleReport(ctx context.Context, gateway Gateway, report clie
 			return client.GatewayAssignment{}, err
 		}
 	}
+	s.completeRequests(ctx, report.FinishedRequests, presences)
 	assignment := s.buildAssignment(gateway.ID, newPullPlan(presences))
 	digest := sha256.New()
 	if err := json.NewEncoder(digest).Encode(assignment); err != nil {
@@ -62,7 +63,7 @@ func (s *Service) HandleReport(ctx context.Context, gateway Gateway, report clie
 }
 
 func (s *Service) buildAssignment(gateway record.GatewayID, plan pullPlan) client.GatewayAssignment {
-	assignment := client.GatewayAssignment{Addresses: s.config.ListAddresses()}
+	assignment := client.GatewayAssignment{Addresses: s.config.ListAddresses(), Requests: s.listOpenRequests()}
 	assignment.HasPeers = slices.ContainsFunc(plan.online, func(other onlineGateway) bool { return other.id != gateway })
 	for _, camera := range s.config.Fleet.ListGatewayCameras() {
 		owned, exists := s.config.Ownership.Lookup(camera.ID)

@@ -67,6 +67,7 @@ type Config struct {
 	Fleet     *fleet.Registry
 	Ownership Ownership
 	Index     *index.Service
+	Requests  FootageRequests
 	// ListAddresses returns the base URLs of the nodes' API.
 	ListAddresses func() []string
 	AuthorityPEM  []byte
