@@ -61,7 +61,9 @@ func (in invocation) warnOfUnknownGroups(groups []string) {
 	known, err := in.client.ListGroups(in.ctx)
 	for _, name := range groups {
 		if err == nil && name != client.AllGroups && !slices.ContainsFunc(known,
-			func(group client.Group) bool { return group.Name == name }) {
+			func(group client.Group) bool {
+				return strings.EqualFold(group.Name, strings.Join(strings.Fields(name), " "))
+			}) {
 			in.PrintErrf("Warning: group %q has no cameras.\n", name)
 		}
 	}

@@ -164,7 +164,7 @@ func (h header) parseEntry(row int, fields []string) Entry {
 		entry.Group = fields[h.groupColumns[0]]
 	}
 	if len(h.externalIDColumns) > 0 {
-		entry.ExternalID = fields[h.externalIDColumns[0]]
+		entry.ExternalID = strings.TrimSpace(fields[h.externalIDColumns[0]])
 	}
 	return entry
 }

@@ -9,17 +9,17 @@ import (
 	"example.com/fieldcam/client/apierror"
 )
 
-// parseExternalID validates another system's name for a camera, which may be empty. Only the white space around it is removed, because
-// that system must get it back unchanged.
-func parseExternalID(text string) (string, error) {
-	id := strings.TrimSpace(text)
+// validateExternalID validates another system's name for a camera, which may be empty. That system must get it back unchanged.
+func validateExternalID(id string) error {
 	switch length := utf8.RuneCountInString(id); {
 	case length > maxNameLength:
-		return "", apierror.Errorf(apierror.Invalid, "external_id has %d characters, more than the limit of %d", length, maxNameLength)
+		return apierror.Errorf(apierror.Invalid, "external_id has %d characters, more than the limit of %d", length, maxNameLength)
 	case strings.ContainsFunc(id, isForbiddenCharacter):
-		return "", apierror.Errorf(apierror.Invalid, "external_id %+q contains a control, invisible or undecodable character", id)
+		return apierror.Errorf(apierror.Invalid, "external_id %+q contains a control, invisible or undecodable character", id)
+	case id != "" && !hasText(id):
+		return apierror.Errorf(apierror.Invalid, "external_id %q has only white space", id)
 	}
-	return id, nil
+	return nil
 }
 
 // indexExternalID replaces old by camera in r.byExternalID. Either may be nil. It requires the write lock.
@@ -46,13 +46,14 @@ func (r *Registry) FindByExternalID(id string) *Camera {
 	return r.byID[slices.MaxFunc(r.byExternalID[id], func(a, b *Camera) int { return cmp.Compare(a.ID, b.ID) }).ID]
 }
 
-// setExternalID gives camera, which is a copy, an external ID that no other has. An empty text removes it.
-func (r *Registry) setExternalID(camera *Camera, text string) error {
-	id, err := parseExternalID(text)
-	if err != nil || id == camera.ExternalID {
+// setExternalID gives camera, which is a copy, an external ID that no other has. An empty id removes it.
+func (r *Registry) setExternalID(camera *Camera, id string, scope Scope) error {
+	if err := validateExternalID(id); err != nil || id == camera.ExternalID {
 		return err
 	}
-	if r.FindByExternalID(id) != nil { // That camera may be outside the caller's groups, so it is not named.
+	if other := r.FindByExternalID(id); other != nil && scope.CoversGroup(other.Group) {
+		return apierror.Errorf(apierror.Conflict, "external_id %q is already in use by camera %q", id, other.Name)
+	} else if other != nil {
 		return apierror.Errorf(apierror.Conflict, "external_id %q is already in use", id)
 	}
 	camera.ExternalID = id

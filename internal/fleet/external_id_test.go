@@ -33,7 +33,7 @@ func TestExternalIDIsUniqueAndFollowsImportsAndEdits(t *testing.T) {
 	assert.Equal(t, "A", registry.FindByExternalID("007").Name)
 	assert.Nil(t, registry.FindByExternalID(""))
 
-	assert.Equal(t, []string{`external_id "007" is already in use`, `external_id "x" is also in row 3`, "external_id has 101 characters, more than the limit of 100"},
+	assert.Equal(t, []string{`external_id "007" is already in use by camera "A"`, `external_id "x" is also in row 3`, "external_id has 101 characters, more than the limit of 100"},
 		listProblems("name,external_id\nB,007\nC,x\nD,x\nE,"+strings.Repeat("1", 101)+"\n"))
 	changes, err := importFile("name,external_id\nA,\nB,008\nC,\n")
 	require.NoError(t, err)
@@ -47,4 +47,13 @@ func TestExternalIDIsUniqueAndFollowsImportsAndEdits(t *testing.T) {
 	_, err = registry.EditCamera(t.Context(), 3, "Renamed", "", new("008"), scope)
 	require.NoError(t, err)
 	assert.Equal(t, "Renamed", registry.FindByExternalID("008").Name)
+
+	_, err = registry.EditCamera(t.Context(), 2, "", "", new("  008"), scope)
+	require.NoError(t, err)
+	assert.Equal(t, "B", registry.FindByExternalID("  008").Name)
+	_, err = registry.EditCamera(t.Context(), 2, "", "", new(" "), scope)
+	require.ErrorContains(t, err, "only white space")
+	_, err = registry.Import(t.Context(), []Entry{{Row: 1, Name: "F", Group: "fire", ExternalID: "008"}}, ImportOptions{Scope: groupScope("fire")})
+	require.ErrorContains(t, err, "already in use")
+	assert.NotContains(t, err.Error(), "Renamed", "the camera is outside the caller's groups")
 }

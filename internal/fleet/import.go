@@ -197,8 +197,8 @@ func (r *Registry) planEntry(entry Entry, rowByName map[string]int, options Impo
 		}
 		change = Change{Camera: *existing, OldGroup: existing.Group, OldExternalID: existing.ExternalID}
 	}
-	if hasText(entry.ExternalID) {
-		if err := r.setExternalID(&change.Camera, entry.ExternalID); err != nil {
+	if entry.ExternalID != "" {
+		if err := r.setExternalID(&change.Camera, entry.ExternalID, options.Scope); err != nil {
 			return Change{}, err
 		}
 	}

@@ -115,7 +115,7 @@ func (r *Registry) EditCamera(ctx context.Context, id media.CameraID, name, grou
 			updated.moveToGroup(newGroup, r.config.Now())
 		}
 		if externalID != nil {
-			if err := r.setExternalID(&updated, *externalID); err != nil {
+			if err := r.setExternalID(&updated, *externalID, scope); err != nil {
 				return err
 			}
 		}
