@@ -3,6 +3,7 @@ package api
 import (
 	"io/fs"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -66,6 +67,12 @@ func getBaseURL(r *http.Request) string {
 
 // serveConsole serves the console's files, which hold no data and include the sign-in form.
 func (s *Server) serveConsole(w http.ResponseWriter, r *http.Request) {
+	if page, secret, isEncoded := strings.Cut(r.URL.Path, "#"); isEncoded && page == "/"+sharePageDirectory+"/" { // Some mail programs send %23.
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Location", (&url.URL{Path: page, Fragment: secret}).String())
+		w.WriteHeader(http.StatusSeeOther)
+		return
+	}
 	name := path.Join(".", r.URL.Path)
 	info, err := fs.Stat(s.Console, name)
 	if err == nil && info.IsDir() {

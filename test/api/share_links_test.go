@@ -337,6 +337,8 @@ func TestShareAndOriginCommands(t *testing.T) {
 	session, err := openShareLink(t, f.newClient(t, 0, ""), client.GuestSignIn{Secret: created[2], Passcode: "246810"})
 	require.NoError(t, err)
 	assert.Equal(t, time.Hour, session.Period.End.Sub(session.Period.Start))
+	encoded := f.sendRequest(t, "", "GET /share/%23"+created[2])
+	assert.Equal(t, []any{http.StatusSeeOther, "/share/#" + created[2]}, []any{encoded.status, encoded.header.Get("Location")})
 	requireOutput("", "share revoke "+created[1], "Revoked")
 	requireOutput("", "share list 214", created[1]+` +revoked +Mayor +214 .*passcode, revoked by admin`)
 	requireOutput("", "origin add https://cad.example", "Added")
