@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/restore"
+	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
 )
@@ -42,6 +43,7 @@ var RestoreRules = restore.Rules{GuardOps: []control.Op{retention.LastHoldSchema
 	"recording/holds/":     {Merge: retention.MergeHolds, MergesQuarantined: true},
 	"recording/last-hold":  {},
 	"recording/retention/": {Merge: retention.MergeRules},
+	"settings/cameras/":    {Merge: desired.MergeDocuments},
 	"upload/cameras/":      {Merge: control.ListDifferences(upload.CameraKeyPrefix, "The upload policy of the camera with the ID %s")},
 	"upload/groups/":       {Merge: control.ListDifferences(upload.GroupKeyPrefix, "The upload policy of group %q")},
 	"upload/requests/":     {Merge: control.MergeUnion},

@@ -50,6 +50,8 @@ type Vehicle struct {
 	// SpoolLimit is the most bytes that the cameras' spools take together.
 	SpoolLimit ByteSize `yaml:"spool_limit"`
 	DSCP       DSCP     `yaml:"dscp"`
+	// Locked applies to the vehicle's settings and to those of every camera.
+	Locked Locks `yaml:"locked"`
 }
 
 // Camera is one camera of a vehicle.
@@ -71,6 +73,7 @@ type Camera struct {
 	MaxBitrateKbps int `yaml:"max_bitrate_kbps"`
 	// ControlSocket is the path of the local interface, or empty for one in the spool directory.
 	ControlSocket string `yaml:"control_socket"`
+	Locked        Locks  `yaml:"locked"`
 }
 
 // Modem is one uplink of a vehicle.
@@ -148,6 +151,9 @@ func (d *decoder) completeVehicle(vehicle *Vehicle) {
 	if _, port, _ := net.SplitHostPort(vehicle.GPSDAddress); port == "" && vehicle.GPSDAddress != "" {
 		d.reportProblem("gpsd", "expected a host and port, such as localhost:2947, not %q", vehicle.GPSDAddress)
 	}
+	if err := CheckVehicleLocks(vehicle.Locked); err != nil {
+		d.reportProblem("locked", "%v", err)
+	}
 	for index := range vehicle.Cameras {
 		camera, path := &vehicle.Cameras[index], fmt.Sprintf("cameras[%d]", index)
 		if !cameraNamePattern.MatchString(camera.Name) {
@@ -162,6 +168,9 @@ func (d *decoder) completeVehicle(vehicle *Vehicle) {
 func (d *decoder) completeCamera(path string, camera *Camera) {
 	camera.MaxBitrateKbps = cmp.Or(camera.MaxBitrateKbps, DefaultMaxBitrateKbps)
 	camera.MinBitrateKbps = cmp.Or(camera.MinBitrateKbps, min(DefaultMinBitrateKbps, camera.MaxBitrateKbps))
+	if err := checkLocks(camera.Locked, RemoteCameraSettings); err != nil {
+		d.reportProblem(path+".locked", "%v", err)
+	}
 	if camera.Source == "" {
 		d.reportProblem(path+".source", "required, such as rtsp://192.168.1.64/stream")
 	}

@@ -67,12 +67,24 @@ func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 		frontCamera + "modems:\n- a0, a1":      `:6: modems[0].interface: expected the name of one network interface`,
 		frontCamera + "modems: [/dev/ttyUSB0]": `not "/dev/ttyUSB0"`,
 		frontCamera + "modems: [name: wwan0]":  "expected one of interface, monthly_budget, unmetered",
-		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, dscp, gpsd, modems, spool_limit",
+		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, dscp, gpsd, locked, modems, spool_limit",
 		frontCamera + "no_audio: true":         "indent it under an item of `cameras:`",
+		frontCamera + "locked: [sorce]":        `:5: locked: expected all or any of source,`,
+		frontCamera + "  locked: modems":       `:5: cameras[0].locked: expected all or any of source,`,
 		frontCamera + "gpsd: localhost":        ":5: gpsd: expected a host and port",
 		frontCamera + "- key: rear.key":        "for a path, use key_file",
 	} {
 		_, err := loadVehicleText(t, text)
 		assert.ErrorContains(t, err, expected)
 	}
+}
+
+func TestLocksOfAVehicleCoverItsCamerasButNotTheReverse(t *testing.T) {
+	vehicle, err := loadVehicleText(t, "locked: no_audio, dscp\n"+frontCamera+"  locked: all\n- {name: rear, key_file: front.key, source: x}")
+	require.NoError(t, err)
+	assert.True(t, vehicle.IsLocked(0, "source"))
+	assert.False(t, vehicle.IsLocked(0, "modems"))
+	assert.True(t, vehicle.IsLocked(0, "dscp"))
+	assert.True(t, vehicle.IsLocked(1, "no_audio"))
+	assert.False(t, vehicle.IsLocked(1, "source"))
 }
