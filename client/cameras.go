@@ -52,6 +52,8 @@ type Camera struct {
 	// AudioError is why the recorded sound is wrong.
 	AudioError   string `json:"audio_error,omitempty"`
 	AgentVersion string `json:"agent_version,omitempty"`
+	// Management is empty until the agent has reported.
+	Management Management `json:"management,omitempty"`
 	// RateLimitKbps is set while the cluster slows this camera's upload for watched cameras.
 	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
 	// LowRate means that the camera is live on its low-rate video, and uploads the main video later.
@@ -144,6 +146,14 @@ type CameraFilter struct {
 	SpoolFull       bool
 	// NeedsApproval selects cameras with a provisional device or withheld footage.
 	NeedsApproval bool
+	// AgentVersion matches the whole version. With a leading "!" it selects the agents that have reported any other.
+	AgentVersion string
+	// HasError selects cameras whose agent reports an error, and Error those with that text in one.
+	HasError   bool
+	Error      string
+	Management Management
+	// Parameters has further query parameters of the list.
+	Parameters map[string]string
 	// Sort is "name", "id", "last_contact" (oldest first) or "backlog" (largest first).
 	Sort          string
 	Offset, Limit int
@@ -151,7 +161,14 @@ type CameraFilter struct {
 
 // ListCameras returns the cameras in the caller's groups that match filter.
 func (c *Client) ListCameras(ctx context.Context, filter CameraFilter) (CameraList, error) {
+	return fetchJSON[CameraList](ctx, c, newQuery("/cameras", filter.encode()))
+}
+
+func (filter CameraFilter) encode() url.Values {
 	query := url.Values{}
+	for name, value := range filter.Parameters {
+		setParameter(query, name, value)
+	}
 	setParameter(query, "name", filter.Name)
 	setParameter(query, "external_id", filter.ExternalID)
 	setParameter(query, "search", filter.Search)
@@ -161,10 +178,14 @@ func (c *Client) ListCameras(ctx context.Context, filter CameraFilter) (CameraLi
 	setParameter(query, "min_backlog_bytes", filter.MinBacklogBytes)
 	setParameter(query, "spool_full", filter.SpoolFull)
 	setParameter(query, "needs_approval", filter.NeedsApproval)
+	setParameter(query, "agent_version", filter.AgentVersion)
+	setParameter(query, "has_error", filter.HasError)
+	setParameter(query, "error", filter.Error)
+	setParameter(query, "management", filter.Management)
 	setParameter(query, "sort", filter.Sort)
 	setParameter(query, "offset", filter.Offset)
 	setParameter(query, "limit", filter.Limit)
-	return fetchJSON[CameraList](ctx, c, newQuery("/cameras", query))
+	return query
 }
 
 // GetCamera returns one camera with its modems.

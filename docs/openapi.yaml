@@ -134,6 +134,10 @@ paths:
         - $ref: "#/components/parameters/query.needs_approval"
         - $ref: "#/components/parameters/query.position_since"
         - $ref: "#/components/parameters/query.no_position_since"
+        - $ref: "#/components/parameters/query.agent_version"
+        - $ref: "#/components/parameters/query.error"
+        - $ref: "#/components/parameters/query.has_error"
+        - $ref: "#/components/parameters/query.management"
         - $ref: "#/components/parameters/query.near"
         - $ref: "#/components/parameters/query.sort"
         - $ref: "#/components/parameters/query.offset"
@@ -1875,6 +1879,12 @@ components:
       required: true
       schema:
         type: string
+    query.agent_version:
+      description: Only agents of this version. With a leading exclamation mark, those that have reported any other.
+      in: query
+      name: agent_version
+      schema:
+        type: string
     query.bbox:
       description: west,south,east,north in degrees. The alternative is latitude, longitude and radius_m.
       in: query
@@ -1951,6 +1961,12 @@ components:
       schema:
         format: date-time
         type: string
+    query.error:
+      description: Only cameras whose agent reports an error that contains this text.
+      in: query
+      name: error
+      schema:
+        type: string
     query.external_id:
       description: The camera's whole external ID, exactly.
       in: query
@@ -1975,6 +1991,12 @@ components:
       name: group
       schema:
         type: string
+    query.has_error:
+      description: Only cameras whose agent reports an error, or with false only the others.
+      in: query
+      name: has_error
+      schema:
+        type: boolean
     query.incomplete:
       description: Which incomplete cameras to list; all (the default), nearest or none.
       in: query
@@ -2033,6 +2055,16 @@ components:
       name: longitude
       schema:
         type: number
+    query.management:
+      description: Only agents that can be managed, agents that are too old for it, or cameras of gateways.
+      in: query
+      name: management
+      schema:
+        enum:
+          - supported
+          - unsupported
+          - gateway
+        type: string
     query.min_backlog_bytes:
       description: Only cameras with at least this backlog.
       in: query
@@ -2522,6 +2554,8 @@ components:
           type: boolean
         low_source_error:
           type: string
+        management:
+          type: string
         modems_over_budget:
           items:
             type: string
@@ -2621,6 +2655,8 @@ components:
         low_rate:
           type: boolean
         low_source_error:
+          type: string
+        management:
           type: string
         modems:
           items:

@@ -53,6 +53,13 @@ func newCameraListCommand() *cobra.Command {
 		}
 		return in.printResult(list.Cameras, func(table textTable) { addCameraRows(table, list.Cameras...) })
 	})
+	addCameraFilterFlags(command, &filter)
+	addChoiceFlag(command, &filter.Sort, "sort", "sort by `field`", "name", "id", "last_contact", "backlog")
+	command.Flags().IntVar(&filter.Limit, "limit", 0, "list at most `count` cameras")
+	return command
+}
+
+func addCameraFilterFlags(command *cobra.Command, filter *client.CameraFilter) {
 	flags := command.Flags()
 	flags.StringVar(&filter.Search, "search", "", "only names, groups or external IDs that contain `text`")
 	flags.StringVar(&filter.Group, "group", "", "only this `group`")
@@ -62,9 +69,10 @@ func newCameraListCommand() *cobra.Command {
 	flags.Int64Var(&filter.MinBacklogBytes, "min-backlog-bytes", 0, "only cameras with at least this many `bytes` to upload")
 	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")
 	flags.BoolVar(&filter.NeedsApproval, "needs-approval", false, "only cameras with a provisional device or withheld footage")
-	addChoiceFlag(command, &filter.Sort, "sort", "sort by `field`", "name", "id", "last_contact", "backlog")
-	flags.IntVar(&filter.Limit, "limit", 0, "list at most `count` cameras")
-	return command
+	flags.StringVar(&filter.AgentVersion, "agent-version", "", "only agents of this `version`, or with a leading ! of any other")
+	flags.BoolVar(&filter.HasError, "has-error", false, "only cameras whose agent reports an error")
+	flags.StringVar(&filter.Error, "error", "", "only cameras whose agent reports an error that contains `text`")
+	addChoiceFlag(command, &filter.Management, "management", "only agents whose remote management is in this `state`", "supported", "unsupported", "gateway")
 }
 
 func addCameraRows(table textTable, cameras ...client.Camera) {

@@ -123,6 +123,7 @@ func (c *camera) buildCoreConfig() core.Config {
 			OnRefusal: c.noteRefusal,
 		},
 		SpeechOutput: &c.speech,
+		Manager:      c.getManager(),
 		StartDiskJob: c.startDiskJob,
 	}
 }

@@ -30,6 +30,7 @@ type eventLoop struct {
 	budget          *spool.Budget
 	cameras         []*camera
 	schedulingDelay schedulingDelay
+	management      management
 	// onRefusal is HostedConfig.OnRefusal.
 	onRefusal func()
 	// err ends the loop.
@@ -70,6 +71,7 @@ func (l *eventLoop) runInLoop(function func(media.Instant)) {
 }
 
 func (l *eventLoop) processEvents(ctx context.Context) error {
+	l.management.ctx = ctx
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	buffer := make([]byte, core.MaxDatagramSize)

@@ -42,6 +42,20 @@ func serveFromStatuses(e endpoint) endpoint {
 	return serveOnIndexNode(e)
 }
 
+// serveCameraList is the endpoint of cameraListPath.
+func (s *Server) serveCameraList() endpoint {
+	return serveFromStatuses(serveJSON(s.listCameras, slices.Concat(listFilterParameters(), []string{"near", "sort", "offset", "limit"})...))
+}
+
+// listFilterParameters returns the query parameters that select cameras.
+func listFilterParameters() []string {
+	names := []string{
+		"name", "external_id", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "position_since",
+		"no_position_since",
+	}
+	return append(names, slices.Sorted(maps.Keys(agentFilters))...)
+}
+
 func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	name, externalID := c.query.readString("name"), c.query.readString("external_id")
 	search, group := textmatch.Fold(c.query.readString("search")), strings.ToLower(c.query.readString("group"))
@@ -60,6 +74,7 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 			return int64(1000 * origin.DistanceTo(camera.Position))
 		}
 	}
+	agentConditions := readAgentConditions(c)
 	offset, limit := c.query.readPage()
 	if c.query.err != nil {
 		return client.CameraList{}, c.query.err
@@ -79,7 +94,7 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 		}
 	})
 	matches = slices.DeleteFunc(matches, func(match cameraMatch) bool {
-		return !matchesSearch(search, match.camera.Name, match.camera.Group, match.camera.ExternalID)
+		return !matchesSearch(search, match.camera.Name, match.camera.Group, match.camera.ExternalID) || !s.meetsAgentConditions(match.camera, agentConditions)
 	})
 	if getKey != nil {
 		slices.SortFunc(matches, func(a, b cameraMatch) int {

@@ -30,6 +30,7 @@ import (
 	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest/tunnel"
+	"example.com/fieldcam/internal/management"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
@@ -82,8 +83,9 @@ type Config struct {
 	Monitor                  *health.Monitor
 	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.
-	WHEP *whep.Server
-	Talk *talk.Service
+	WHEP       *whep.Server
+	Talk       *talk.Service
+	Management *management.Service
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 

@@ -45,9 +45,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/sign-in-links", viewer, exchangeJSON(s.createSignInLink)},
 		{"POST " + downloadLinksPath, viewer, exchangeJSON(s.createDownloadLink)},
 
-		{"GET /api/v1/cameras", viewer, serveFromStatuses(serveJSON(s.listCameras,
-			"name", "external_id", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "position_since",
-			"no_position_since", "near", "sort", "offset", "limit"))},
+		{"GET /api/v1/cameras", viewer, s.serveCameraList()},
 		{"GET /api/v1/camera-view", viewer, serveStream("", s.serveCameraView)},
 		{"GET /api/v1/cameras/{id}", viewer, serveJSON(s.getCamera)},
 		{"GET /api/v1/cameras/{id}/modems", viewer, serveJSON(s.readModemHistory)},

@@ -26,7 +26,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	}
 	if len(s.urgentMessages) > 0 {
 		if p := s.findFastestPath(); p != nil {
-			return s.buildUrgentMessagePacket(now, p, buffer), true
+			message := s.urgentMessages[0]
+			s.urgentMessages = s.urgentMessages[1:]
+			return s.buildSoleMessagePacket(now, p, buffer, message), true
 		}
 	}
 	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
@@ -35,6 +37,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.findLiveFrame(query)
 		}), true
 	}
+	if p, message := s.scheduleControlMessage(); p != nil {
+		return s.buildSoleMessagePacket(now, p, buffer, message), true
+	}
 	if len(s.Outgoing) > 0 {
 		if p := s.findFastestPath(); p != nil {
 			return s.buildMessagePacket(now, p, buffer), true
@@ -42,6 +47,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	}
 	if p, symbol := s.scheduleParity(now); p != nil {
 		return s.buildParityPacket(now, p, buffer, symbol), true
+	}
+	if p, message := s.scheduleBulkMessage(now); p != nil {
+		return s.buildSoleMessagePacket(now, p, buffer, message), true
 	}
 	if p, frame := s.scheduleBackground(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {

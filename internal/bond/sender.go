@@ -56,6 +56,7 @@ type Sender struct {
 	bitrate          bitrateController
 	parity           parityEncoder
 	urgentMessages   [][]byte
+	management       managementSlots
 	// hasStandby says that held low-rate frames are sent in idle capacity.
 	hasStandby bool
 	// isBackfillOverdue says that backfill is not limited to standbyBackfillWindow.

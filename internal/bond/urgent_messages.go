@@ -20,9 +20,9 @@ func (s *Sender) SendUrgentMessage(message []byte) {
 	s.urgentMessages = append(s.urgentMessages[max(len(s.urgentMessages)+1-maxUrgentMessages, 0):], message)
 }
 
-func (s *Sender) buildUrgentMessagePacket(now media.Instant, p *path, buffer []byte) wire.Packet {
-	header, message := s.buildHeader(p), s.urgentMessages[0]
-	header.HasMessage, s.urgentMessages = true, s.urgentMessages[1:]
+func (s *Sender) buildSoleMessagePacket(now media.Instant, p *path, buffer, message []byte) wire.Packet {
+	header := s.buildHeader(p)
+	header.HasMessage = true
 	return p.finishPacket(now, &sentPacket{}, append(header.Append(buffer[:0]), message...))
 }
 

@@ -149,6 +149,7 @@ func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) 
 		description.AgentVersion, description.AudioError = details.Version, details.AudioError
 		description.SourceError, description.LowSourceError = details.SourceError, details.LowSourceError
 	}
+	description.Management = ClassifyManagement(camera, status.Agent.Details)
 	if status.Connected {
 		description.RateLimitKbps, description.LowRate = status.Agent.RateLimitKbps, status.Agent.LowRate
 	}

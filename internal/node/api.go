@@ -76,6 +76,7 @@ func (n *node) buildAPI() error {
 		Webhooks:           n.webhooks,
 		Monitor:            n.health,
 		Talk:               n.buildTalk(auditLog),
+		Management:         n.management,
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,

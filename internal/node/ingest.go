@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/wire"
 )
 
 func (n *node) buildFanout() (err error) {
@@ -37,24 +38,25 @@ func (n *node) appendFrame(frame media.Frame, epoch media.Epoch) error {
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
 		Config: shard.Config{
-			ShardCount:      n.budget.chooseShardCount(),
-			Limits:          shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
-			CommitInterval:  n.settings.Storage.CommitInterval,
-			ClusterKey:      n.getClusterKey(),
-			Demand:          n.hub.Demand,
-			Health:          n.getHealth,
-			LacksQuorum:     n.lacksQuorum,
-			ListAddresses:   func(camera media.CameraID) []string { return n.ownership.ListAddresses(camera) },
-			UploadDirective: n.getUploadDirective,
-			AddressBook:     &n.addressBook,
-			OwnAddress:      n.cluster.Self().IngestAddress,
-			Logger:          n.logger,
+			ShardCount:       n.budget.chooseShardCount(),
+			Limits:           shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
+			CommitInterval:   n.settings.Storage.CommitInterval,
+			ClusterKey:       n.getClusterKey(),
+			Demand:           n.hub.Demand,
+			Health:           n.getHealth,
+			LacksQuorum:      n.lacksQuorum,
+			ListAddresses:    func(camera media.CameraID) []string { return n.ownership.ListAddresses(camera) },
+			UploadDirective:  n.getUploadDirective,
+			DesiredRevisions: func(camera media.CameraID) [wire.TopicCount]uint64 { return n.management.GetDesiredRevisions(camera) },
+			AddressBook:      &n.addressBook,
+			OwnAddress:       n.cluster.Self().IngestAddress,
+			Logger:           n.logger,
 		},
 		Outputs: shard.Outputs{
 			AppendFrame:       n.appendFrame,
 			Fanout:            n.hub,
 			HandleReport:      func(report coordinator.Report) { n.ownership.HandleReport(report) },
-			HandleTalkMessage: func(camera media.CameraID, message []byte) { n.talk.HandleAgentMessage(camera, message) },
+			HandleTalkMessage: n.handleAgentMessage,
 		},
 		ListenAddress: n.settings.Ingest.Listen,
 		TunnelBytes:   n.budget.tunnels,

@@ -30,6 +30,7 @@ import (
 	"example.com/fieldcam/internal/health"
 	"example.com/fieldcam/internal/index"
 	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/management"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
@@ -58,27 +59,28 @@ type node struct {
 	isStopping  atomic.Bool
 	addressBook ingest.AddressBook
 
-	cluster   *cluster.Cluster
-	loop      *eventloop.Loop
-	mesh      *mesh.Mesh
-	index     *index.Service
-	store     *store.Store
-	hub       *fanout.Hub
-	live      *live.Handler
-	ownership *ownership.Service
-	ingest    *ingest.Service
-	shortage  *shortage.Service
-	egress    *shortage.EgressService
-	directory *directory.Directory
-	events    ingest.EventRecorder
-	devices   audit.DeviceHistories
-	fleet     *fleet.Registry
-	recording *recording.Service
-	upload    *upload.Service
-	webhooks  *webhook.Service
-	health    *health.Monitor
-	talk      *talk.Service
-	api       *api.Server
+	cluster    *cluster.Cluster
+	loop       *eventloop.Loop
+	mesh       *mesh.Mesh
+	index      *index.Service
+	store      *store.Store
+	hub        *fanout.Hub
+	live       *live.Handler
+	ownership  *ownership.Service
+	ingest     *ingest.Service
+	shortage   *shortage.Service
+	egress     *shortage.EgressService
+	directory  *directory.Directory
+	events     ingest.EventRecorder
+	devices    audit.DeviceHistories
+	fleet      *fleet.Registry
+	recording  *recording.Service
+	upload     *upload.Service
+	webhooks   *webhook.Service
+	health     *health.Monitor
+	management *management.Service
+	talk       *talk.Service
+	api        *api.Server
 }
 
 // Run serves until ctx ends, and then hands the node's cameras to other nodes before it returns. It
@@ -113,7 +115,7 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 	}
 	builders := []func() error{
 		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage,
-		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP, n.buildBalancing,
+		n.buildOwnership, n.buildManagement, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP, n.buildBalancing,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

@@ -3,13 +3,11 @@
 // talk, and a takeover has none to move. The package also tells an agent which of its alerts are acknowledged.
 //
 // Service is safe for concurrent use. Each talk runs on its caller's goroutine, and Run owns those that look up alerts. The
-// package imports client, audit, mesh, media and wire.
+// package imports client, audit, cameraroute, mesh, media and wire.
 package talk
 
 import (
 	"context"
-	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -18,6 +16,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cameraroute"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -28,19 +27,13 @@ const (
 	maxTalks = 512
 	// receiptQueueLength is per talk. A dropped receipt is replaced by the next.
 	receiptQueueLength = 16
-	// nodeShift places the speaker's node in a media.TalkID, which is how a receipt finds it.
-	nodeShift = 48
-	// A mesh message is the camera's ID, big-endian, and a wire.Speech or a wire.SpeechReceipt.
-	cameraSize = 4
 	// statusInterval is the longest time between two statuses of a talk.
 	statusInterval = 250 * time.Millisecond
 )
 
 // Mesh is the part of mesh.Mesh that a Service uses.
 type Mesh interface {
-	Self() mesh.Member
-	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
-	Handle(kind mesh.Kind, handler mesh.Handler)
+	cameraroute.Mesh
 	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }
 
@@ -63,7 +56,7 @@ type Config struct {
 // Service is one node's talk-back.
 type Service struct {
 	config       Config
-	self         mesh.Member
+	route        *cameraroute.Route
 	alertQueries chan alertQuery
 
 	talkCounts   *prometheus.CounterVec
@@ -78,7 +71,7 @@ type Service struct {
 func New(config Config) *Service {
 	metrics := promauto.With(config.Registerer)
 	s := &Service{
-		config: config, self: config.Mesh.Self(), alertQueries: make(chan alertQuery, alertQueueLength), talks: map[media.TalkID]*Talk{},
+		config: config, alertQueries: make(chan alertQuery, alertQueueLength), talks: map[media.TalkID]*Talk{},
 		talkCounts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fieldcam_talks_total", Help: "Talks of this node's speakers, by their final state.",
 		}, []string{"state"}),
@@ -89,31 +82,18 @@ func New(config Config) *Service {
 			Name: "fieldcam_talk_dropped_messages_total", Help: "Receipts and alert queries that a full queue dropped. Agents repeat them.",
 		}),
 	}
-	config.Mesh.Handle(mesh.KindTalk, s.handleMeshMessage)
+	s.route = cameraroute.New(config.Mesh, mesh.KindTalk, s.handleRoutedMessage)
 	return s
 }
 
-func (s *Service) sendToNode(node mesh.NodeID, camera media.CameraID, message []byte) {
-	message = append(binary.BigEndian.AppendUint32(nil, uint32(camera)), message...)
-	if node == s.self.Node {
-		s.handleMeshMessage(s.self, message)
-	} else {
-		s.config.Mesh.Send(node, mesh.KindTalk, message)
-	}
-}
-
-func (s *Service) handleMeshMessage(from mesh.Member, message []byte) {
-	if len(message) < cameraSize {
-		return
-	}
-	camera := media.CameraID(binary.BigEndian.Uint32(message))
-	if speech, isSpeech := wire.ParseSpeech(message[cameraSize:]); isSpeech {
+func (s *Service) handleRoutedMessage(from mesh.Member, camera media.CameraID, message []byte) {
+	if speech, isSpeech := wire.ParseSpeech(message); isSpeech {
 		// A new link has no clock offset until its first round trip.
 		if origin, isKnown := s.config.Mesh.EarliestLocal(from, media.Instant(speech.Origin)); isKnown {
 			speech.Origin = time.Duration(origin)
 			s.config.Agents.SendSpeech(camera, speech)
 		}
-	} else if receipt, isReceipt := wire.ParseSpeechReceipt(message[cameraSize:]); isReceipt {
+	} else if receipt, isReceipt := wire.ParseSpeechReceipt(message); isReceipt {
 		s.mutex.Lock()
 		t := s.talks[receipt.Talk]
 		s.mutex.Unlock()
@@ -134,7 +114,7 @@ func pushOrCount[T any](queue chan<- T, item T, droppedCount prometheus.Counter)
 // HandleAgentMessage is a shard.Outputs.HandleTalkMessage.
 func (s *Service) HandleAgentMessage(camera media.CameraID, message []byte) {
 	if receipt, isReceipt := wire.ParseSpeechReceipt(message); isReceipt {
-		s.sendToNode(mesh.NodeID(receipt.Talk>>nodeShift), camera, message)
+		s.route.SendReply(uint64(receipt.Talk), camera, message)
 	} else if query, isQuery := wire.ParseAlertQuery(message); isQuery {
 		pushOrCount(s.alertQueries, alertQuery{camera, query.Sequences}, s.droppedCount)
 	}
@@ -174,7 +154,7 @@ func (s *Service) OpenTalk(camera media.CameraID) (*Talk, error) {
 	if len(s.talks) == maxTalks {
 		return nil, apierror.Errorf(apierror.Unavailable, "this node has reached its limit of %d talks", maxTalks)
 	}
-	id := media.TalkID(s.self.Node)<<nodeShift | media.TalkID(rand.Uint64N(1<<nodeShift))
+	id := media.TalkID(s.route.DrawRequestID())
 	s.talks[id] = &Talk{ID: id, service: s, camera: camera, openedAt: media.Now(), receipts: make(chan wire.SpeechReceipt, receiptQueueLength)}
 	return s.talks[id], nil
 }
@@ -224,7 +204,6 @@ func (t *Talk) Transmit(ctx context.Context, speaker string, first Input, inputs
 	}
 }
 
-// sendMessages does not rely on which member is the owner, which a node of another subcluster learns a second after a takeover.
 func (t *Talk) sendMessages(now media.Instant, transmission *Transmission) {
 	members, isRevoked := t.service.config.ListMembers(t.camera)
 	if isRevoked {
@@ -232,10 +211,7 @@ func (t *Talk) sendMessages(now media.Instant, transmission *Transmission) {
 		return
 	}
 	for _, speech := range transmission.Poll(now) {
-		message := speech.Encode()
-		for _, member := range members {
-			t.service.sendToNode(member.Node, t.camera, message)
-		}
+		t.service.route.SendRequest(members, t.camera, speech.Encode())
 	}
 	if len(members) == 0 {
 		transmission.HandleReceipt(now, wire.SpeechReceipt{State: wire.SpeechOffline})

@@ -33,6 +33,8 @@ type Hello struct {
 	SourceDelay media.SourceDelay `cbor:"7,keyasint,omitempty"`
 	// AcceptsSpeech says that the agent answers a Speech.
 	AcceptsSpeech bool `cbor:"8,keyasint,omitempty"`
+	// AcceptsManagement says that the agent answers a Read and follows an Offer.
+	AcceptsManagement bool `cbor:"9,keyasint,omitempty"`
 }
 
 // SelectFormat returns the newest supported format that the agent speaks.

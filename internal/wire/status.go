@@ -96,6 +96,11 @@ type AgentDetails struct {
 	AudioError string `cbor:"7,keyasint,omitempty"`
 	// IsDelayUnknown says that nothing bounds the delay between the camera and this agent, which runs in a gateway.
 	IsDelayUnknown bool `cbor:"8,keyasint,omitempty"`
+	// HasReport says that the agent sends a Report in this session.
+	HasReport bool `cbor:"9,keyasint,omitempty"`
+	// The owner sets IsManageable from Hello.AcceptsManagement, and Report to the session's latest one.
+	IsManageable bool    `cbor:"10,keyasint,omitempty"`
+	Report       *Report `cbor:"11,keyasint,omitempty"`
 }
 
 // OrphanedBacklog is a backlog that no agent uploads.

@@ -32,18 +32,19 @@ func newNode(o *Owner, member mesh.Member) *node {
 		}
 	}
 	n.group = shard.NewGroup(shard.Config{
-		ShardCount:      1,
-		Limits:          shard.Limits{Reorder: memoryLimitBytes, Inbox: memoryLimitBytes, Replication: memoryLimitBytes},
-		ClusterKey:      o.clusterKey,
-		Random:          rand.Reader,
-		Network:         n,
-		Demand:          func(media.CameraID) media.Demand { return o.Demand },
-		Health:          func() mesh.Health { return mesh.Health{} },
-		LacksQuorum:     func() bool { return o.LacksQuorum },
-		ListAddresses:   func(media.CameraID) []string { return o.Addresses },
-		UploadDirective: func(media.CameraID) wire.UploadDirective { return o.Directive },
-		OwnAddress:      o.OwnerAddress,
-		Logger:          slog.New(slog.DiscardHandler),
+		ShardCount:       1,
+		Limits:           shard.Limits{Reorder: memoryLimitBytes, Inbox: memoryLimitBytes, Replication: memoryLimitBytes},
+		ClusterKey:       o.clusterKey,
+		Random:           rand.Reader,
+		Network:          n,
+		Demand:           func(media.CameraID) media.Demand { return o.Demand },
+		Health:           func() mesh.Health { return mesh.Health{} },
+		LacksQuorum:      func() bool { return o.LacksQuorum },
+		ListAddresses:    func(media.CameraID) []string { return o.Addresses },
+		UploadDirective:  func(media.CameraID) wire.UploadDirective { return o.Directive },
+		DesiredRevisions: func(media.CameraID) [wire.TopicCount]uint64 { return o.DesiredRevisions },
+		OwnAddress:       o.OwnerAddress,
+		Logger:           slog.New(slog.DiscardHandler),
 	})
 	n.Shard = n.group.Shards()[0]
 	return n

@@ -41,9 +41,11 @@ type Owner struct {
 	Demand media.Demand
 	// Directive is what the agent is told on uploads.
 	Directive wire.UploadDirective
+	// DesiredRevisions are offered to the agent.
+	DesiredRevisions [wire.TopicCount]uint64
 	// OnFrame receives every frame that the owner stores.
 	OnFrame func(now media.Instant, delivery media.Delivery)
-	// OnTalkMessage, if set, receives the receipts of speech and the agent's queries about alerts.
+	// OnTalkMessage, if set, receives the agent's messages of talk-back and management.
 	OnTalkMessage func(camera media.CameraID, message []byte)
 	// Status is the latest that the owner has had.
 	Status shard.CameraStatus
@@ -74,7 +76,7 @@ func (o *Owner) EditRecord(edit func(*record.Record)) {
 	}
 }
 
-// ReviewCamera reports a change of Demand or Directive.
+// ReviewCamera reports a change of Demand, Directive or DesiredRevisions.
 func (o *Owner) ReviewCamera() {
 	o.ensureNodes()
 	o.nodes[0].group.ReviewCameras([]media.CameraID{o.Key.Camera})

@@ -43,6 +43,8 @@ type Config struct {
 	WallClock media.Timestamp
 	// SpeechOutput plays talk-back. Without one, each talk is refused.
 	SpeechOutput speech.Output
+	// Manager serves the management channel. Without one, the cluster cannot manage the camera.
+	Manager Manager
 	// Random supplies identifiers and keys. Nil means crypto/rand.
 	Random   io.Reader
 	Observer Observer

@@ -61,6 +61,7 @@ type Core struct {
 	durabilityWaiters []durabilityWaiter
 	player            speech.Player
 	nextAlertQueryAt  media.Instant
+	management        managementState
 
 	// now is the time of the call in progress, for the sender's callbacks.
 	now       media.Instant
@@ -232,6 +233,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 		c.sendStatus(now)
 	}
 	c.queryAlerts(now)
+	c.advanceManagement(now)
 	if c.sender.TakeDurableTimeout() {
 		c.probeOtherNodes(now)
 	}
@@ -265,7 +267,7 @@ func (c *Core) CompleteDiskJob(now media.Instant, job *spool.Job) { c.spool.Comp
 func (c *Core) Deadline() media.Instant {
 	deadline := min(c.spool.Deadline(), c.handshake.getDeadline(), c.getRebindDeadline(), c.player.Deadline())
 	if c.session != nil {
-		deadline = min(deadline, c.sender.Deadline(), c.nextStatusAt.Add(statusTimerSlack))
+		deadline = min(deadline, c.sender.Deadline(), c.nextStatusAt.Add(statusTimerSlack), c.management.deadline)
 	}
 	return deadline
 }

@@ -156,14 +156,15 @@ func (c *Core) newHello(now media.Instant, token wire.Token) (pendingHello, erro
 		h.sessionID++
 	}
 	hello := wire.Hello{
-		Spool:         c.spool.ID(),
-		Run:           c.run,
-		Incarnation:   c.spool.Incarnation(),
-		HighestEpoch:  c.spool.Metadata().HighestEpoch,
-		Format:        wire.LatestFormat,
-		MinFormat:     wire.MinFormat,
-		SourceDelay:   c.config.SourceDelay,
-		AcceptsSpeech: true,
+		Spool:             c.spool.ID(),
+		Run:               c.run,
+		Incarnation:       c.spool.Incarnation(),
+		HighestEpoch:      c.spool.Metadata().HighestEpoch,
+		Format:            wire.LatestFormat,
+		MinFormat:         wire.MinFormat,
+		SourceDelay:       c.config.SourceDelay,
+		AcceptsSpeech:     true,
+		AcceptsManagement: c.config.Manager != nil,
 	}
 	initiator, err := wire.NewInitiator(c.key, h.sessionID, token, hello, c.config.Random)
 	return pendingHello{initiator, now}, err
@@ -295,6 +296,7 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	welcome := &granted.welcome
 	c.session, c.nextStatusAt = granted.session, now
 	c.report.statusCount = 0
+	c.management.startSession(now)
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.startOwnerSearches(now, welcome)
 	c.startStandbySearches(now.Add(standbySearchDelay))

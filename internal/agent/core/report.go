@@ -122,5 +122,6 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 		Usage:            usage,
 		OrphanedBacklogs: c.report.orphanedBacklogs,
 		IsDelayUnknown:   c.report.isDelayUnknown,
+		HasReport:        c.management.report.Number != 0,
 	}
 }

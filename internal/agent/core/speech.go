@@ -25,7 +25,9 @@ func (c *Core) getSpeechOutput() speech.Output {
 }
 
 func (c *Core) handleMessage(now media.Instant, message []byte) {
-	if !wire.IsTalkMessage(message) {
+	if wire.IsManagementMessage(message) {
+		c.handleManagementMessage(now, message)
+	} else if !wire.IsTalkMessage(message) {
 		c.handleNotice(now, message)
 	} else if parsed, isSpeech := wire.ParseSpeech(message); isSpeech {
 		c.handleSpeech(now, &parsed)

@@ -29,6 +29,7 @@ const (
 
 	// The bulk lane carries the rest.
 	KindBackfill
+	KindManagement
 	kindLoadProbe
 	kindLoadProbeEcho
 	kindCount

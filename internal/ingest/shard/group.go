@@ -42,7 +42,7 @@ type Limits struct {
 	Replication int64
 }
 
-// Config configures a Group. Every field but UploadDirective is required. The functions only read, and do not block.
+// Config configures a Group. Every field but UploadDirective and DesiredRevisions is required. The functions only read, and do not block.
 type Config struct {
 	ShardCount int
 	Limits     Limits
@@ -61,6 +61,8 @@ type Config struct {
 	ListAddresses func(media.CameraID) []string
 	// UploadDirective, unless it is nil, returns what a camera's agent is told. Call Group.ReviewCameras when it or Demand changes.
 	UploadDirective func(media.CameraID) wire.UploadDirective
+	// DesiredRevisions, unless it is nil, returns the revisions of a wire.Offer. Call Group.ReviewCameras when they change.
+	DesiredRevisions func(media.CameraID) [wire.TopicCount]uint64
 	// OwnAddress is this node's ingest address.
 	OwnAddress string
 	// AddressBook may be nil.

@@ -36,6 +36,8 @@ type session struct {
 	// loggedRefusals has a bit for each media.FrameRefusal that this session has logged.
 	loggedRefusals uint16
 	talkState
+	// management is nil while neither side has anything to manage.
+	management *managementState
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
@@ -81,6 +83,8 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 		s.handleHeartbeat(heartbeat)
 	} else if wire.IsTalkMessage(message) {
 		s.handleTalkMessage(message)
+	} else if wire.IsManagementMessage(message) {
+		s.handleManagementMessage(packet.Path, message)
 	} else if message != nil {
 		s.handleAgentStatus(message)
 	}
@@ -94,6 +98,7 @@ func (s *session) handleAgentStatus(message []byte) {
 		return
 	}
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
+	s.attachReport(&status)
 	s.camera.status.observeAgent(clusterTime, status)
 	s.observeAgentEpoch(status.Epoch)
 	s.observeUpload(clusterTime, &status)

@@ -15,10 +15,12 @@ const (
 	minQueryInterval = 250 * time.Millisecond
 )
 
-// talkMessage is a message of talk-back to or from the agent of camera. If speech is not nil, it replaces data.
+// talkMessage is a message of talk-back or management to or from the agent of camera. Any of speech, read and chunk replaces data.
 type talkMessage struct {
 	camera media.CameraID
 	speech *wire.Speech
+	read   *wire.Read
+	chunk  *wire.Chunk
 	data   []byte
 }
 
@@ -31,17 +33,17 @@ type talkState struct {
 // SendSpeech sends speech, whose Origin is a media.Instant, to the camera's agent. If this node is the owner and cannot,
 // Outputs.HandleTalkMessage gets a wire.SpeechReceipt with the reason.
 func (g *Group) SendSpeech(camera media.CameraID, speech wire.Speech) {
-	g.pushTalkMessage(talkMessage{camera: camera, speech: &speech})
+	g.pushTalkMessage(talkMessage{camera: camera, speech: &speech}, maxQueuedTalkMessages)
 }
 
 // SendAlertAnswer sends answer to the camera's agent if it has a session with this node.
 func (g *Group) SendAlertAnswer(camera media.CameraID, answer wire.AlertAnswer) {
-	g.pushTalkMessage(talkMessage{camera: camera, data: answer.Encode()})
+	g.pushTalkMessage(talkMessage{camera: camera, data: answer.Encode()}, maxQueuedTalkMessages)
 }
 
-func (g *Group) pushTalkMessage(message talkMessage) {
+func (g *Group) pushTalkMessage(message talkMessage, maxQueueLength int) {
 	g.SelectShard(message.camera).inbox.edit(func(in *input) {
-		if len(in.talkMessages) < maxQueuedTalkMessages {
+		if len(in.talkMessages) < maxQueueLength {
 			in.talkMessages = append(in.talkMessages, message)
 		} else {
 			g.CountDrops(DropQueueFull, 1)
@@ -53,23 +55,34 @@ func (g *Group) pushTalkMessage(message talkMessage) {
 func (s *Shard) sendTalkMessages(messages []talkMessage) {
 	for _, m := range messages {
 		e := s.findEntry(m.camera)
+		if !e.hasOwner() || e.Owner != s.self {
+			continue
+		}
 		var refusal wire.SpeechState
-		switch {
-		case !e.hasOwner() || e.Owner != s.self:
-		case e.camera == nil || e.camera.session == nil || !e.camera.isConnected:
+		switch current := e.findConnectedSession(); {
+		case m.read != nil || m.chunk != nil:
+			s.sendManagementMessage(current, &m)
+		case current == nil:
 			refusal = wire.SpeechOffline
-		case !e.camera.session.hello.AcceptsSpeech:
+		case !current.hello.AcceptsSpeech:
 			refusal = wire.SpeechUnsupported
-		case e.camera.session.grant.Provisional:
+		case current.grant.Provisional:
 			refusal = wire.SpeechUnapproved
 		default:
-			e.camera.session.sendTalkMessage(m)
+			current.sendTalkMessage(m)
 		}
 		if refusal != 0 && m.speech != nil {
 			receipt := wire.SpeechReceipt{Talk: m.speech.Talk, State: refusal}
 			s.effects.talkMessages = append(s.effects.talkMessages, talkMessage{camera: m.camera, data: receipt.Encode()})
 		}
 	}
+}
+
+func (e *entry) findConnectedSession() *session {
+	if e.camera == nil || !e.camera.isConnected {
+		return nil
+	}
+	return e.camera.session
 }
 
 func (s *session) sendTalkMessage(m talkMessage) {

@@ -34,11 +34,16 @@ func (g *Group) IsUploaded(camera media.CameraID, requestID uint32) bool {
 	return isFound && slices.Contains(completed.([]uint32), requestID)
 }
 
-// refreshDirective tells the agent of a change in its directive.
+// refreshDirective tells the agent of a change in its directive or its desired state.
 func (c *camera) refreshDirective() {
-	if s := c.session; s != nil && s.readDirective() && s.isDirectiveOutdated() {
+	s := c.session
+	if s == nil {
+		return
+	}
+	if s.readDirective() && s.isDirectiveOutdated() {
 		s.sendNotice(wire.Notice{})
 	}
+	s.refreshDesiredState()
 }
 
 // readDirective reports whether the directive has changed.
@@ -134,6 +139,7 @@ func (s *session) handleHeartbeat(heartbeat wire.Heartbeat) {
 	if s.isDirectiveOutdated() || s.isAgentBehind() || sh.lacksQuorum {
 		s.sendNotice(wire.Notice{NoQuorum: sh.lacksQuorum})
 	}
+	s.repeatOffer()
 }
 
 // wakeAgent tells an idle agent on all of its paths that it is watched.
