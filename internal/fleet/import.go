@@ -67,36 +67,59 @@ type Change struct {
 // Import validates all entries and then applies them. It returns the changes in entry order. If a
 // commit fails, it returns the error together with the changes of the earlier commits.
 func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOptions) ([]Change, error) {
-	var applied []Change
-	err := r.runTransaction(ctx, func(t *transaction) error {
-		changes, err := r.planImport(entries, options)
-		if err != nil || options.DryRun {
-			applied = changes
-			return err
-		}
-		if options.ExpectedDigest != "" && options.ExpectedDigest != ComputeDigest(changes) {
-			return apierror.Errorf(apierror.Conflict,
-				"the cameras have changed since the preview, so nothing was imported; preview the file again")
+	var changes []Change
+	appliedCount := 0
+	runTransaction := r.runTransaction
+	if len(entries) >= minReservingCount {
+		runTransaction = r.repeatTransaction
+	}
+	err := runTransaction(ctx, func(t *transaction) (err error) {
+		// Another change, such as a caller's link, may be committed between two batches.
+		isResumed := appliedCount > 0
+		if !isResumed {
+			if changes, err = r.planImport(entries, options); err != nil || options.DryRun {
+				appliedCount = len(changes)
+				return err
+			}
+			if options.ExpectedDigest != "" && options.ExpectedDigest != ComputeDigest(changes) {
+				return apierror.Errorf(apierror.Conflict,
+					"the cameras have changed since the preview, so nothing was imported; preview the file again")
+			}
 		}
 		if len(changes) >= minReservingCount {
 			if err := t.reserveAllocator(ctx); err != nil {
 				return err
 			}
 		}
-		for batch := range slices.Chunk(changes, camerasPerCommit) {
-			hasNextBatch := len(applied)+len(batch) < len(changes)
-			err := t.commitBatch(ctx, hasNextBatch, r.buildOps(t, batch)...)
-			if errors.Is(err, control.ErrConflict) && len(applied) > 0 {
-				return apierror.Errorf(apierror.Conflict, "another administrator changed the cameras during the import")
+		for batch := range slices.Chunk(changes[appliedCount:], camerasPerCommit) {
+			if isResumed {
+				if err := r.replanBatch(batch, options); err != nil {
+					return err
+				}
 			}
-			if err != nil {
+			hasNextBatch := appliedCount+len(batch) < len(changes)
+			if err := t.commitBatch(ctx, hasNextBatch, r.buildOps(t, batch)...); err != nil {
 				return err
 			}
-			applied = changes[:len(applied)+len(batch)]
+			appliedCount += len(batch)
 		}
 		return nil
 	})
-	return applied, err
+	return changes[:appliedCount], err
+}
+
+// replanBatch bases the changes of batch on the current rows. It fails if they would no longer be the same changes.
+func (r *Registry) replanBatch(batch []Change, options ImportOptions) error {
+	entries := make([]Entry, len(batch))
+	for index, change := range batch {
+		entries[index] = Entry{Name: change.Name, Group: change.Group, ExternalID: change.ExternalID}
+	}
+	replanned, err := r.planImport(entries, options)
+	if err != nil || ComputeDigest(replanned) != ComputeDigest(batch) {
+		return apierror.Errorf(apierror.Conflict, "another administrator changed the cameras during the import")
+	}
+	copy(batch, replanned)
+	return nil
 }
 
 // ComputeDigest identifies a list of planned changes.

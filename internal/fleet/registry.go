@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -94,6 +96,8 @@ type Config struct {
 type Registry struct {
 	config    Config
 	stopWatch func()
+	// retrySemaphore is held by the transaction that repeats after a conflict.
+	retrySemaphore *semaphore.Weighted
 
 	mutex        sync.RWMutex
 	byID         map[media.CameraID]*Camera
@@ -122,7 +126,7 @@ func New(config Config) *Registry {
 	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
 	r.rowsByName, r.unsorted, r.gatewayCameras = map[string][]*Camera{}, map[media.CameraID]struct{}{}, map[media.CameraID]*Camera{}
-	r.byExternalID = map[string][]*Camera{}
+	r.byExternalID, r.retrySemaphore = map[string][]*Camera{}, semaphore.NewWeighted(1)
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -52,11 +53,14 @@ func (r *Registry) addGatewayCamera(ctx context.Context, scope Scope, buildEntry
 	err = r.runTransaction(ctx, func(t *transaction) error {
 		id := t.allocateID()
 		entry := buildEntry(id)
-		if other := r.FindCamera(entry.Name); other != nil {
-			return apierror.Errorf(apierror.Conflict, "name %q is already in use", other.Name)
-		}
 		change, err := r.planEntry(Entry{Name: entry.Name, Group: entry.Group, ExternalID: entry.ExternalID}, map[string]int{}, ImportOptions{Scope: scope})
-		if err != nil {
+		other := r.FindCamera(entry.Name)
+		switch {
+		case r.GetCamera(id) != nil: // A concurrent change has taken id, and with it any name that was derived from id.
+			return control.ErrConflict
+		case other != nil:
+			return apierror.Errorf(apierror.Conflict, "name %q is already in use", other.Name)
+		case err != nil:
 			return err
 		}
 		if r.countCameras() >= MaxCameraCount {

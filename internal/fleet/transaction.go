@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,24 +22,41 @@ type transaction struct {
 	allocator control.Row[allocator]
 }
 
-// runTransaction calls change with an up-to-date cache, again after each conflict.
+// runTransaction calls change with an up-to-date cache, again after each conflict. This node's transactions repeat one at a
+// time, in the order of their first conflicts, so a burst of n changes takes about 2n attempts instead of n²/2.
 func (r *Registry) runTransaction(ctx context.Context, change func(*transaction) error) error {
+	if err := r.attemptTransaction(ctx, change); !errors.Is(err, control.ErrConflict) {
+		return err
+	}
+	if err := r.retrySemaphore.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("%w: wait for concurrent changes of the cameras: %w", control.ErrUnavailable, err)
+	}
+	defer r.retrySemaphore.Release(1)
+	return r.repeatTransaction(ctx, change)
+}
+
+// repeatTransaction is runTransaction without the queue, for a change that would delay the others for seconds.
+func (r *Registry) repeatTransaction(ctx context.Context, change func(*transaction) error) error {
 	for {
-		row, err := allocatorSchema.Read(ctx, r.config.Store, "")
-		if err != nil {
-			return err
-		}
-		if err := r.config.Store.Sync(ctx); err != nil {
-			return err
-		}
-		r.mutex.RLock()
-		row.Value.LastID = max(row.Value.LastID, r.highestID)
-		r.mutex.RUnlock()
-		row.Value.skipIDsAfterResume(len(control.ListEntries(r.config.Store, control.ResumeMarkerPrefix)), r.config.Now())
-		if err := change(&transaction{r.config.Store, row}); !errors.Is(err, control.ErrConflict) {
+		if err := r.attemptTransaction(ctx, change); !errors.Is(err, control.ErrConflict) {
 			return err
 		}
 	}
+}
+
+func (r *Registry) attemptTransaction(ctx context.Context, change func(*transaction) error) error {
+	row, err := allocatorSchema.Read(ctx, r.config.Store, "")
+	if err != nil {
+		return err
+	}
+	if err := r.config.Store.Sync(ctx); err != nil {
+		return err
+	}
+	r.mutex.RLock()
+	row.Value.LastID = max(row.Value.LastID, r.highestID)
+	r.mutex.RUnlock()
+	row.Value.skipIDsAfterResume(len(control.ListEntries(r.config.Store, control.ResumeMarkerPrefix)), r.config.Now())
+	return change(&transaction{r.config.Store, row})
 }
 
 func (t *transaction) allocateID() media.CameraID {
