@@ -133,11 +133,15 @@ func (o *Outbox) auditCommits(ctx context.Context, rows []control.Row[Commit]) e
 		return err
 	}
 	var deletions []control.Op
+	commitsByRequest := map[requestKey][]Commit{}
 	for _, row := range rows {
-		if err := o.recordMissingEvents(ctx, row.Value); err != nil {
+		key := requestKey{row.Value.Caller.Time, row.Value.Caller.Actor, row.Value.Caller.Node}
+		commitsByRequest[key], deletions = append(commitsByRequest[key], row.Value), append(deletions, commitSchema.DeleteOp(row.Name))
+	}
+	for _, commits := range commitsByRequest {
+		if err := o.recordMissingEvents(ctx, commits...); err != nil {
 			return err
 		}
-		deletions = append(deletions, commitSchema.DeleteOp(row.Name))
 	}
 	if err := o.config.Log.CommitEvents(ctx); err != nil || (len(o.config.Nodes.List()) > 1 && !o.config.Log.WaitForSecondCopy(ctx)) {
 		return err
@@ -146,13 +150,22 @@ func (o *Outbox) auditCommits(ctx context.Context, rows []control.Row[Commit]) e
 	return err
 }
 
-func (o *Outbox) recordMissingEvents(ctx context.Context, commit Commit) error {
-	// A handler's event stands for all commits of its request, and has no action here. A recovered one stands for its own.
-	type eventKey struct {
-		camera media.CameraID
-		action string
-	}
-	event, isRecorded := commit.Caller, map[eventKey]bool{}
+// requestKey identifies the events of one request in the log.
+type requestKey struct {
+	time        media.Timestamp
+	actor, node string
+}
+
+// eventKey identifies an event of a request. A handler's event stands for all commits of its request, and has no action here.
+// A recovered one stands for its own.
+type eventKey struct {
+	camera media.CameraID
+	action string
+}
+
+// recordMissingEvents takes the commits of one request, so that the events of a large import are read once, and not for each commit.
+func (o *Outbox) recordMissingEvents(ctx context.Context, commits ...Commit) error {
+	event, isRecorded := commits[0].Caller, map[eventKey]bool{}
 	query := audit.Query{
 		Period: media.TimeRange{Start: event.Time, End: event.Time + 1}, SkipsEarlierViewings: true, Actor: event.Actor, Node: event.Node,
 	}
@@ -168,6 +181,14 @@ func (o *Outbox) recordMissingEvents(ctx context.Context, commit Commit) error {
 			isRecorded[key] = true
 		}
 	}
+	for _, commit := range commits {
+		o.recordCommitEvents(commit, isRecorded)
+	}
+	return nil
+}
+
+func (o *Outbox) recordCommitEvents(commit Commit, isRecorded map[eventKey]bool) {
+	event := commit.Caller
 	for _, pending := range commit.Events {
 		if event.Action, event.Detail = pending.Action, pending.Detail; commit.Change != "" {
 			event.Detail = strings.TrimPrefix(pending.Detail+"; "+audit.RecoveredEventNote, "; ")
@@ -186,5 +207,4 @@ func (o *Outbox) recordMissingEvents(ctx context.Context, commit Commit) error {
 			}
 		}
 	}
-	return nil
 }

@@ -46,3 +46,24 @@ func TestSearchOmitsRecoveredEventsThatRepeatAnotherEvent(t *testing.T) {
 	require.ElementsMatch(t, append(others, recovered), recordAndSearch(recovered, recovered))
 	require.ElementsMatch(t, append(others, original), recordAndSearch(original))
 }
+
+func TestCommitsOfOneImportGetOnlyTheirMissingEvents(t *testing.T) {
+	log, ctx := audittest.RunLog(t, indextest.StartService(t, meshtest.New(t, 1).Meshes[0])), t.Context()
+	s := New(Config{Log: log, IsChangeAction: func(string) bool { return true }})
+	log.RecordWithBackpressure(audit.Event{Time: 1, Actor: "admin", Action: "camera.add", Camera: 2})
+	require.NoError(t, log.CommitEvents(ctx))
+	var commits []Commit
+	for _, cameras := range [][]Camera{{{ID: 1}, {ID: 2}}, {{ID: 3}}} {
+		commits = append(commits, Commit{Change: "1", Caller: audit.Event{Time: 1, Actor: "admin"}, Events: []Event{{Action: "camera.add", Cameras: cameras}}})
+	}
+	require.NoError(t, s.recordMissingEvents(ctx, commits...))
+	require.NoError(t, log.CommitEvents(ctx))
+	page, err := log.SearchPage(ctx, audit.Query{}, 10, auditTimeout)
+	require.NoError(t, err)
+	isRecovered := map[int]bool{}
+	for _, event := range page.Events {
+		isRecovered[int(event.Camera)] = event.IsRecovered()
+	}
+	require.Len(t, page.Events, 3)
+	require.Equal(t, map[int]bool{1: true, 2: false, 3: true}, isRecovered)
+}
