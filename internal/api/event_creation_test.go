@@ -35,6 +35,8 @@ func (m pausedPeerMesh) Peers() (peers []mesh.PeerState) {
 
 func (pausedPeerMesh) IsReachable(mesh.NodeID) bool { return true }
 
+func (pausedPeerMesh) AfterUnreachable(mesh.NodeID, func()) (stop func()) { return func() {} }
+
 func (m pausedPeerMesh) SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
 	if node == m.paused {
 		<-ctx.Done()

@@ -99,13 +99,14 @@ func (d *Directory) runSubscription(ctx context.Context) {
 			}
 		}
 		s.notifyViews()
-		if wait.Sleep(ctx, minCallInterval) != nil {
-			return
-		}
+		answeredAt := time.Now()
 		select {
 		case <-ticker.C:
 		case <-s.wake:
 		case <-ctx.Done():
+		}
+		if wait.Sleep(ctx, minCallInterval-time.Since(answeredAt)) != nil {
+			return
 		}
 	}
 }

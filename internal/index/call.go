@@ -6,19 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
-	"example.com/fieldcam/internal/wait"
 )
 
-const (
-	// demotionPeriod is how long calls try an index node last after it has failed one, was absent or was chosen. It lags then.
-	demotionPeriod           = 5 * time.Second
-	reachabilityPollInterval = 20 * time.Millisecond
-)
+// demotionPeriod is how long calls try an index node last after it has failed one, was absent or was chosen. It lags then.
+const demotionPeriod = 5 * time.Second
 
 var (
 	// ErrNoIndexNode reports that no index node answered. The caller serves what it knows, and marks its answer.
@@ -110,17 +105,9 @@ func (s *Service) runWhileReachable(ctx context.Context, node mesh.NodeID, call 
 	if !s.config.Mesh.IsReachable(node) {
 		return errUnreachable
 	}
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watcher.Go(func() {
-		for wait.Sleep(ctx, reachabilityPollInterval) == nil {
-			if !s.config.Mesh.IsReachable(node) {
-				cancel(errUnreachable)
-			}
-		}
-	})
+	defer s.config.Mesh.AfterUnreachable(node, func() { cancel(errUnreachable) })()
 	err := call(ctx)
 	if err != nil && errors.Is(context.Cause(ctx), errUnreachable) {
 		return errUnreachable

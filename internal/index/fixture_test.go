@@ -170,6 +170,10 @@ func (node *testNode) IsReachable(id mesh.NodeID) bool {
 	})
 }
 
+func (node *testNode) AfterUnreachable(id mesh.NodeID, notify func()) (stop func()) {
+	return indextest.PollUntilUnreachable(node, id, notify)
+}
+
 func (node *testNode) Peers() (peers []mesh.PeerState) {
 	node.network.mutex.Lock()
 	ids := slices.Sorted(maps.Keys(node.network.nodes))

@@ -98,7 +98,6 @@ func (s *sender) setGeneration(generation uint64) {
 
 func (s *sender) run(ctx context.Context) {
 	for retryInterval := minRetryInterval; ctx.Err() == nil; {
-		start := time.Now()
 		hasBacklog, err := s.sendChanges(ctx)
 		s.mutex.Lock()
 		s.isPending, s.hasFailed = false, err != nil
@@ -114,14 +113,12 @@ func (s *sender) run(ctx context.Context) {
 		if retryInterval = minRetryInterval; hasBacklog {
 			continue
 		}
-		if s.pushedAt.After(start) {
-			_ = wait.Sleep(ctx, pushInterval-time.Since(start))
-		}
 		select {
 		case <-s.wake:
 		case <-time.After(time.Until(s.relayAt)):
 		case <-ctx.Done():
 		}
+		_ = wait.Sleep(ctx, pushInterval-time.Since(s.pushedAt))
 	}
 }
 

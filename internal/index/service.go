@@ -37,6 +37,7 @@ type Mesh interface {
 	Peers() []mesh.PeerState
 	Links() []mesh.PeerState
 	IsReachable(node mesh.NodeID) bool
+	AfterUnreachable(node mesh.NodeID, notify func()) (stop func())
 	GetNodeState(node mesh.NodeID) mesh.PeerState
 	OpenLink(node mesh.NodeID)
 	Mux() *http.ServeMux

@@ -78,6 +78,8 @@ type Mesh struct {
 	stalls                                   StallMeter
 	reportSender                             reportSender
 
+	unreachableWatches unreachableWatches
+
 	mutex             sync.Mutex // A leaf lock.
 	observers         [scopeCount][]func(PeerState)
 	latenessObservers []func()
@@ -91,6 +93,7 @@ func New(config Config) *Mesh {
 		streamClient:  newHTTPClient(newDialer(config.Listener), config.ClientTLS, false),
 	}
 	m.portQueueStarts = make(chan struct{}, 1)
+	m.unreachableWatches.nodes = map[*func()]NodeID{}
 	m.budget.limitBytes = config.QueueBytes
 	m.peers.Store(&map[NodeID]*peer{})
 	m.view.Store(&view{})

@@ -103,6 +103,7 @@ func (m *Mesh) publishView() {
 	}
 	next := m.buildView()
 	previous := m.view.Swap(next)
+	m.notifyUnreachable()
 	m.mutex.Lock()
 	observers, latenessObservers := m.observers, m.latenessObservers
 	m.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -17,6 +18,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/index"
+	"example.com/fieldcam/internal/wait"
 )
 
 // NewService returns a service that is not running, and whose node table has the node of transport and its peers. The
@@ -84,6 +86,27 @@ func (m *CutMesh) SetCutNodes(nodes ...mesh.NodeID) *CutMesh {
 func (m *CutMesh) IsReachable(node mesh.NodeID) bool {
 	_, isCut := m.cutNodes.Load(node)
 	return !isCut && m.Mesh.IsReachable(node)
+}
+
+// AfterUnreachable implements index.Mesh.
+func (m *CutMesh) AfterUnreachable(node mesh.NodeID, notify func()) (stop func()) {
+	return PollUntilUnreachable(m, node, notify)
+}
+
+// PollUntilUnreachable is Mesh.AfterUnreachable for a test's own IsReachable.
+func PollUntilUnreachable(m index.Mesh, node mesh.NodeID, notify func()) (stop func()) {
+	const pollInterval = 20 * time.Millisecond
+	ctx, cancel := context.WithCancel(context.Background())
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for m.IsReachable(node) {
+			if wait.Sleep(ctx, pollInterval) != nil {
+				return
+			}
+		}
+		notify()
+	})
+	return func() { cancel(); poller.Wait() }
 }
 
 // Peers implements index.Mesh.
