@@ -30,6 +30,8 @@ type laneWriter struct {
 	waitedTicks  int
 	isClosed     bool
 	writtenBytes int64
+	// ackedBytes is the last result of measureProgress. While it equals writtenBytes, that needs no system call.
+	ackedBytes int64
 }
 
 func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, socket *eventloop.Conn, isOutside *atomic.Bool, countSentBytes func(int)) *laneWriter {
@@ -95,7 +97,10 @@ func (w *laneWriter) writeChunks() (isBlocked bool, err error) {
 func (w *laneWriter) measureProgress() (ackedBytes, enteredBytes int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.writtenBytes - int64(w.socket.CountUnackedBytes()), w.writtenBytes + int64(w.taken.Len()+w.queue.countQueuedBytes())
+	if w.ackedBytes != w.writtenBytes {
+		w.ackedBytes = w.writtenBytes - int64(w.socket.CountUnackedBytes())
+	}
+	return w.ackedBytes, w.writtenBytes + int64(w.taken.Len()+w.queue.countQueuedBytes())
 }
 
 // close leaves the queue to the lane's next connection.
