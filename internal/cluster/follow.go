@@ -22,19 +22,19 @@ const (
 	// A poll that times out is repeated with twice the timeout, since it may be a large snapshot.
 	minPollTimeout = member.ChangesTimeout + 500*time.Millisecond
 	maxPollTimeout = 12 * time.Second
-	// Under sustained commits, a member is polled once in minPollInterval after a burst of pollBurst, so that the cost of
-	// the polls does not grow with the commit rate. A caller that waits for a revision lifts that limit.
+	// Under sustained commits, the members take turns at one poll in minPollInterval after a burst of pollBurst, so that the
+	// cost of the polls does not grow with the commit rate. A caller that waits for a revision lifts that limit.
 	minPollInterval = 50 * time.Millisecond
-	pollBurst       = 20
+	pollBurst       = 20 * followedMemberCount
 )
 
 // followChanges keeps the mirror current until ctx ends.
 func (s *store) followChanges(ctx context.Context) {
 	var followed sync.Map // the node IDs with a poll in progress
+	limiter := rate.NewLimiter(rate.Every(minPollInterval), pollBurst)
 	var group sync.WaitGroup
 	for range followedMemberCount {
 		group.Go(func() {
-			limiter := rate.NewLimiter(rate.Every(minPollInterval), pollBurst)
 			for timeout := minPollTimeout; ctx.Err() == nil; {
 				s.waitForPollTurn(ctx, limiter)
 				start := time.Now()
@@ -57,10 +57,11 @@ func (s *store) waitForPollTurn(ctx context.Context, limiter *rate.Limiter) {
 	if limiter.Allow() || s.waiterCount.Load() > 0 {
 		return
 	}
+	turn := limiter.Reserve()
 	select {
-	case <-time.After(minPollInterval):
-		limiter.Allow()
+	case <-time.After(turn.Delay()):
 	case <-s.waiterArrived:
+		turn.Cancel()
 	case <-ctx.Done():
 	}
 }
