@@ -41,8 +41,9 @@ type Config struct {
 }
 
 type queuedMessage struct {
-	from mesh.NodeID
-	data []byte
+	from      mesh.NodeID
+	data      []byte
+	arrivedAt media.Instant
 }
 
 // Service is one node's part in the control of shortages.
@@ -58,8 +59,8 @@ type Service struct {
 	feeds      []controller.Feed
 	pauses     pauseFilter
 
-	// hasMessages wakes Run.
-	hasMessages chan struct{}
+	// hasUrgentMessages wakes Run.
+	hasUrgentMessages chan struct{}
 
 	mutex       sync.Mutex // A leaf lock.
 	queued      []queuedMessage
@@ -76,9 +77,13 @@ func New(config Config) *Service {
 		Name: "fieldcam_ingest_rate_limited_cameras",
 		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
 	})
-	s.hasMessages = make(chan struct{}, 1)
+	s.hasUrgentMessages = make(chan struct{}, 1)
 	s.shortages.Store(new([]controller.Shortage))
 	config.Mesh.Handle(mesh.KindShortageReport, s.queueMessage)
+	config.Mesh.Handle(mesh.KindUrgentShortageReport, func(from mesh.Member, message []byte) {
+		s.queueMessage(from, message)
+		wait.Notify(s.hasUrgentMessages)
+	})
 	return s
 }
 
@@ -125,7 +130,7 @@ func (s *Service) waitForUpdate(ctx context.Context) error {
 		case <-timer.C:
 			isDue = true
 		case <-s.config.Mesh.WatchPortQueue():
-		case <-s.hasMessages:
+		case <-s.hasUrgentMessages:
 		}
 		s.handleMessages()
 	}
@@ -136,8 +141,7 @@ func (s *Service) queueMessage(from mesh.Member, message []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.queuedBytes += len(message); s.queuedBytes <= maxQueuedBytes {
-		s.queued = append(s.queued, queuedMessage{from.Node, append([]byte(nil), message...)})
-		wait.Notify(s.hasMessages)
+		s.queued = append(s.queued, queuedMessage{from.Node, append([]byte(nil), message...), media.Now()})
 	}
 }
 
@@ -150,9 +154,9 @@ func (s *Service) handleMessages() {
 	for _, message := range queued {
 		var err error
 		if subcluster := findSubcluster(nodes, message.from); subcluster == findSubcluster(nodes, mesh.NodeID(s.self)) {
-			err = s.controller.HandleMessage(media.Now(), controller.NodeID(message.from), message.data)
+			err = s.controller.HandleMessage(message.arrivedAt, controller.NodeID(message.from), message.data)
 		} else {
-			err = s.controller.HandleTotals(media.Now(), controller.SubclusterID(subcluster), message.data)
+			err = s.controller.HandleTotals(message.arrivedAt, controller.SubclusterID(subcluster), message.data)
 		}
 		if err != nil {
 			s.config.Logger.Warn("dropped a malformed message", "node", message.from, "error", err)
@@ -165,16 +169,18 @@ func (s *Service) updateLimits(dueAt media.Instant) {
 	cameras, pollInterval := s.config.TakeCameras(s.cameras[:0])
 	s.cameras, s.feeds = cameras, s.config.TakeFeeds(s.feeds[:0])
 	s.recordBitrates()
+	s.handleMessages() // IsUpdateDue ignores a report that arrived before an update.
 	clusterTime, _ := s.config.Mesh.ClusterTime()
 	now := media.Now()
 	nodes := s.config.ListNodes()
-	s.controller.SetTopology(s.buildTopology(nodes))
+	topology := s.buildTopology(nodes)
+	s.controller.SetTopology(topology)
 	shardWait := s.pauses.filterSigns(now.Sub(dueAt), now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
 	effects := s.controller.Update(now, clusterTime, shardWait, s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}
-	s.sendMessages(effects, nodes)
+	s.sendMessages(effects, nodes, topology.PortDelay)
 	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))
 	shortages := s.controller.ListShortages()
 	if previous := s.shortages.Swap(&shortages); len(*previous) != len(shortages) {

@@ -2,6 +2,7 @@ package shortage
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -46,14 +47,20 @@ func findSites(nodes []control.NodeInfo) map[controller.NodeID]string {
 	return sites
 }
 
-func (s *Service) sendMessages(effects controller.Effects, nodes []control.NodeInfo) {
+// sendMessages wakes the receivers only if portDelay may make their controller.Controller.IsUpdateDue true. Other reports wait for the
+// next update, because a wake-up costs more than a report.
+func (s *Service) sendMessages(effects controller.Effects, nodes []control.NodeInfo, portDelay time.Duration) {
+	kind := mesh.KindShortageReport
+	if portDelay >= mesh.MinPortDelay {
+		kind = mesh.KindUrgentShortageReport
+	}
 	subcluster := findSubcluster(nodes, mesh.NodeID(s.self))
 	for _, node := range nodes {
 		switch {
 		case controller.NodeID(node.ID) == s.self:
 		case node.Subcluster == subcluster:
 			for _, message := range effects.Messages {
-				s.config.Mesh.Send(node.ID, mesh.KindShortageReport, message)
+				s.config.Mesh.Send(node.ID, kind, message)
 			}
 		case effects.Totals != nil && s.config.Mesh.IsReachable(node.ID):
 			s.config.Mesh.Send(node.ID, mesh.KindShortageReport, effects.Totals)

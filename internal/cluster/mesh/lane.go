@@ -13,6 +13,7 @@ const (
 	KindOwnership
 	KindFanoutControl
 	KindShortageReport
+	KindUrgentShortageReport
 
 	// The urgent lane carries what a viewer waits for. It is written in each tick.
 	KindUrgentReplication
