@@ -48,6 +48,8 @@ type testNode struct {
 	storeConfig store.Config
 	// bucket is nil for a node without the archive setting.
 	bucket bucket.Bucket
+	// mirror, unless it is nil, replaces the cluster's control store.
+	mirror control.Store
 	// stop is nil while the node is down.
 	stop func()
 }
@@ -92,7 +94,7 @@ func (c *testCluster) startNode(index int) {
 	node, config := c.nodes[index], c.config
 	local, err := store.Open(node.storeConfig)
 	require.NoError(c.t, err)
-	config.Store, config.Mesh, config.Control = local, c.meshes.Meshes[index], c.control
+	config.Store, config.Mesh, config.Control = local, c.meshes.Meshes[index], cmp.Or[control.Store](node.mirror, c.control)
 	var closeArchive func()
 	config.Archive, closeArchive = node.configureArchive(config)
 	service, err := New(config)

@@ -4,11 +4,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/archive/driver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/footage"
 )
+
+// policySyncTimeout bounds what a missing quorum adds to a query.
+const policySyncTimeout = time.Second
 
 // readCaptureRecords returns the records that concern times.
 func (s *Service) readCaptureRecords(ctx context.Context, c *coverage, times media.TimeRange) (footage.CaptureRecords, error) {
@@ -40,13 +44,32 @@ func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times med
 	return timeline, err
 }
 
-// fetchTimeline asks for the camera's backlog and records only if they can change the timeline.
+// fetchTimeline calls footage that retention may have deleted lost only by the current holds and rules. Other nodes can have
+// deleted it after a release that this node has not yet received.
 func (s *Service) fetchTimeline(
 	ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series,
 ) (*coverage, []footage.Interval, error) {
 	if err := footage.ValidateTimes(times); err != nil {
 		return nil, nil, err
 	}
+	c, timeline, err := s.fetchTimelineByKnownPolicy(ctx, camera, times, series)
+	dependsOnPolicy := func(gap footage.Interval) bool { return gap.State == footage.StateLost && gap.Start < c.DeletedBefore }
+	if err != nil || c.DeletedBefore <= times.Start || !c.HasInterval(times, timeline, series, dependsOnPolicy) {
+		return c, timeline, err
+	}
+	syncCtx, cancel := context.WithTimeout(ctx, policySyncTimeout)
+	defer cancel()
+	if s.config.Control.Sync(syncCtx) == nil {
+		return s.fetchTimelineByKnownPolicy(ctx, camera, times, series)
+	}
+	c.IsExhaustive = false
+	return c, c.BuildTimeline(times, series...), ctx.Err()
+}
+
+// fetchTimelineByKnownPolicy asks for the camera's backlog and records only if they can change the timeline.
+func (s *Service) fetchTimelineByKnownPolicy(
+	ctx context.Context, camera media.CameraID, times media.TimeRange, series []media.Series,
+) (*coverage, []footage.Interval, error) {
 	c, err := s.waitForCoverage(ctx, driver.CoverageQuery{Camera: camera, Times: times, HidesExpired: true})
 	if err != nil {
 		return nil, nil, err
