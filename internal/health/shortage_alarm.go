@@ -56,18 +56,23 @@ func (m *Monitor) describeBottleneck(shortage controller.Shortage, role auth.Rol
 	case shortage.Kind == controller.KindSiteLink:
 		return fmt.Sprintf("the link between sites %s and %s", shortage.Sites[0], shortage.Sites[1])
 	case shortage.Kind == controller.KindNode:
-		name := fmt.Sprint(shortage.Node)
-		for _, node := range m.config.Nodes.List() {
-			if controller.NodeID(node.ID) == shortage.Node {
-				name = node.Name
-			}
-		}
-		return "the CPU or network port of node " + name
+		return "the CPU or network port of node " + m.findNodeName(shortage.Node)
+	case shortage.Kind == controller.KindDisk:
+		return "the write rate of the disks of node " + m.findNodeName(shortage.Node)
 	case shortage.IsInCluster:
 		return "the CPUs or network ports of all nodes"
 	default:
 		return "the site's internet link, or the network from it to the nodes"
 	}
+}
+
+func (m *Monitor) findNodeName(id controller.NodeID) string {
+	for _, node := range m.config.Nodes.List() {
+		if controller.NodeID(node.ID) == id {
+			return node.Name
+		}
+	}
+	return fmt.Sprint(id)
 }
 
 // describeSpoolTime gives the time in which the first limited camera's spool would fill with no upload, if any reports it.

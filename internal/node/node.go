@@ -170,6 +170,7 @@ func (n *node) getHealth() mesh.Health {
 	disks := n.store.Health()
 	return mesh.Health{
 		DiskStalled:     disks.Stalled,
+		DiskTooSlow:     n.shortage.IsDiskTooSlow(),
 		DiskFull:        disks.Full,
 		StateDiskFailed: n.cluster.GetDiskError() != nil,
 		Overloaded:      n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),

@@ -8,13 +8,14 @@ import (
 
 func (n *node) buildShortage() error {
 	n.shortage = shortage.New(shortage.Config{
-		Mesh:        n.mesh,
-		ListNodes:   n.cluster.Nodes().List,
-		TakeCameras: n.ingest.TakeObservations,
-		TakeFeeds:   n.hub.TakeObservations,
-		SendNotice:  n.ingest.SendNotice,
-		Logger:      n.logger,
-		Registerer:  n.registry,
+		Mesh:                 n.mesh,
+		ListNodes:            n.cluster.Nodes().List,
+		TakeCameras:          n.ingest.TakeObservations,
+		TakeFeeds:            n.hub.TakeObservations,
+		EstimateDiskCapacity: n.store.EstimateCapacity,
+		SendNotice:           n.ingest.SendNotice,
+		Logger:               n.logger,
+		Registerer:           n.registry,
 	})
 	n.addComponent("shortage control", n.shortage.Run)
 	n.egress = shortage.NewEgressService(shortage.EgressConfig{

@@ -1,7 +1,7 @@
 // Package shortage runs a node's controller.Controller: it gives it the measurements of ingest and fan-out, exchanges
 // its reports over the mesh, and sends its limits to the cameras.
 //
-// Run is the package's only goroutine. It imports media, wire, control, mesh and controller.
+// Run is the package's only goroutine. It imports media, wire, control, mesh, store and controller.
 package shortage
 
 import (
@@ -20,6 +20,7 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 	"example.com/fieldcam/internal/wire"
 )
@@ -33,11 +34,12 @@ type Config struct {
 	// ListNodes returns the node table, sorted by ID.
 	ListNodes func() []control.NodeInfo
 	// TakeCameras and TakeFeeds append the measurements since their previous call.
-	TakeCameras func([]controller.Camera) (cameras []controller.Camera, pollInterval time.Duration)
-	TakeFeeds   func([]controller.Feed) []controller.Feed
-	SendNotice  func(media.CameraID, wire.Notice)
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	TakeCameras          func([]controller.Camera) (cameras []controller.Camera, pollInterval time.Duration)
+	TakeFeeds            func([]controller.Feed) []controller.Feed
+	EstimateDiskCapacity func() store.Capacity
+	SendNotice           func(media.CameraID, wire.Notice)
+	Logger               *slog.Logger
+	Registerer           prometheus.Registerer
 }
 
 type queuedMessage struct {
@@ -51,6 +53,7 @@ type Service struct {
 	config         Config
 	self           controller.NodeID
 	limitedCameras prometheus.Gauge
+	isDiskTooSlow  atomic.Bool
 	shortages      atomic.Pointer[[]controller.Shortage]
 
 	// Only Run touches these.
@@ -90,10 +93,13 @@ func New(config Config) *Service {
 // ListShortages returns the cluster's current shortages, which the caller must not modify.
 func (s *Service) ListShortages() []controller.Shortage { return *s.shortages.Load() }
 
-// IsOverloaded reports whether cameras are limited for this node's CPU or port.
+// IsOverloaded reports whether cameras are limited for this node's CPU, port or disk.
 func (s *Service) IsOverloaded() bool {
 	return slices.ContainsFunc(s.ListShortages(), func(shortage controller.Shortage) bool { return shortage.IsOnNode(s.self) })
 }
+
+// IsDiskTooSlow returns this node's mesh.Health.DiskTooSlow.
+func (s *Service) IsDiskTooSlow() bool { return s.isDiskTooSlow.Load() }
 
 // ListBitrates returns the kbit/s that each streaming camera of this owner captures.
 func (s *Service) ListBitrates() map[media.CameraID]uint32 {
@@ -175,12 +181,18 @@ func (s *Service) updateLimits(dueAt media.Instant) {
 	nodes := s.config.ListNodes()
 	topology := s.buildTopology(nodes)
 	s.controller.SetTopology(topology)
+	const kbitPerByte = 8.0 / 1000
+	capacity := s.config.EstimateDiskCapacity()
+	s.controller.SetDiskCapacity(controller.DiskCapacity{
+		Kbps: kbitPerByte * capacity.BytesPerSecond, AdmittedKbps: kbitPerByte * capacity.AdmittedBytesPerSecond, IsExceeded: capacity.IsExceeded,
+	})
 	shardWait := s.pauses.filterSigns(now.Sub(dueAt), now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
 	effects := s.controller.Update(now, clusterTime, shardWait, s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}
 	s.sendMessages(effects, nodes, topology.PortDelay)
+	s.isDiskTooSlow.Store(s.controller.IsDiskTooSlow())
 	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))
 	shortages := s.controller.ListShortages()
 	if previous := s.shortages.Swap(&shortages); len(*previous) != len(shortages) {

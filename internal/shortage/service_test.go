@@ -12,6 +12,7 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -27,12 +28,13 @@ func TestLongPollIntervalAloneLimitsCameras(t *testing.T) {
 	for pollInterval, expectedLimitedCount := range map[time.Duration]int{4 * time.Millisecond: 0, 300 * time.Millisecond: cameraCount} {
 		limits := map[media.CameraID]*wire.RateLimit{}
 		service := New(Config{
-			Mesh:        meshtest.New(t, 1).Meshes[0],
-			ListNodes:   func() []control.NodeInfo { return []control.NodeInfo{{ID: 1}} },
-			TakeCameras: func([]controller.Camera) ([]controller.Camera, time.Duration) { return cameras, pollInterval },
-			TakeFeeds:   func(feeds []controller.Feed) []controller.Feed { return feeds },
-			SendNotice:  func(camera media.CameraID, notice wire.Notice) { limits[camera] = notice.RateLimit },
-			Logger:      slog.New(slog.DiscardHandler),
+			Mesh:                 meshtest.New(t, 1).Meshes[0],
+			ListNodes:            func() []control.NodeInfo { return []control.NodeInfo{{ID: 1}} },
+			TakeCameras:          func([]controller.Camera) ([]controller.Camera, time.Duration) { return cameras, pollInterval },
+			TakeFeeds:            func(feeds []controller.Feed) []controller.Feed { return feeds },
+			EstimateDiskCapacity: func() store.Capacity { return store.Capacity{} },
+			SendNotice:           func(camera media.CameraID, notice wire.Notice) { limits[camera] = notice.RateLimit },
+			Logger:               slog.New(slog.DiscardHandler),
 		})
 		for range maxPausedCount + 5 {
 			service.updateLimits(media.Now())

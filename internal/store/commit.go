@@ -58,10 +58,10 @@ func (d *disk) commitQueue() {
 		case <-d.commitRequests:
 		default:
 		}
-		start := time.Now()
+		endCommit := d.commits.startCommit(b.bytes)
 		b.sortFrames()
 		err := d.writeBatch(b)
-		d.store.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+		d.store.metrics.commitSeconds.Observe(endCommit().Seconds())
 		d.store.finishBatch(b, err)
 		d.inFlight.Store(nil)
 		// Only the writer releases, because it still reads a batch that was reported as stalled.

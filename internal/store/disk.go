@@ -38,6 +38,7 @@ type disk struct {
 	readSlots     [priorityCount]*semaphore.Weighted
 	// packReaderCount counts the calls of WritePacks that are reading the disk.
 	packReaderCount atomic.Int32
+	commits         commitMeter
 
 	// commitMutex serializes commits and guards the fields below.
 	commitMutex         sync.Mutex

@@ -124,7 +124,7 @@ func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitByt
 	if frame.epoch != repairEpoch {
 		s.appendedBytes += int64(frame.EncodedSize())
 	}
-	if d.queue.bytes*3*int64(len(s.disks)) >= s.config.BufferBytes {
+	if d.queue.bytes >= s.getRequestBytes() {
 		wait.Notify(d.commitRequests)
 	}
 	return nil
@@ -138,8 +138,7 @@ func (s *Store) selectDisk(camera media.CameraID) (selected *disk) {
 	}
 	bestScore := -1.0
 	for i, d := range s.disks {
-		// Whole GiB, because some file systems report a total size that varies slightly.
-		if score := ScorePlacement(camera, uint64(i), float64(d.totalBytes.Load()>>30+1)); score > bestScore && d.isWritable() {
+		if score := ScorePlacement(camera, uint64(i), d.getPlacementWeight()); score > bestScore && d.isWritable() {
 			selected, bestScore = d, score
 		}
 	}

@@ -27,6 +27,8 @@ type Health struct {
 	DiskStalled bool
 	// DiskFull is set while the node has no room for recordings.
 	DiskFull bool
+	// DiskTooSlow is set while the node's cameras lastingly capture more than its disks write.
+	DiskTooSlow bool `cbor:",omitempty"`
 	// StateDiskFailed is set while state_directory is full, stalled or failed. That does not affect recordings.
 	StateDiskFailed bool `cbor:",omitempty"`
 	// Overloaded is set while the node sheds ingest load.

@@ -84,11 +84,11 @@ func (c *Coordinator) shouldCatchUpFirst(camera *cameraState, nextOwner *placeme
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
 func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
 	tokenCount, members := 1, c.listAliveNodes(camera.record.Configuration)
-	isSlow := func(node *placement.Node) bool { return node.Health.Degraded || node.Health.Stalling }
+	isSlow := func(node *placement.Node) bool { return node.DelaysVideo() || node.Health.DiskTooSlow }
 	isLeaving := func(node *placement.Node) bool { return node.Penalty() > 0 && !node.IsOnlySlow() }
 	switch {
 	case !slices.ContainsFunc(members, isSlow):
-	case camera.isWatched():
+	case camera.isWatched() && slices.ContainsFunc(members, (*placement.Node).DelaysVideo):
 		return true
 	case !slices.ContainsFunc(members, isLeaving):
 		tokenCount = sheddingTokenCount

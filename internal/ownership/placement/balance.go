@@ -38,7 +38,7 @@ func (v *View) PlanCameraFlows(now media.Instant) (flows []Flow, isBalancing boo
 		return nil, false
 	}
 	cameraKbps := max(v.getCameraTraffic(own)/float64(max(v.loads[own.Info.ID].Owned, 1)), CameraKbps)
-	nodes, meanKbps := v.rateNodes(now, v.getCameraTraffic)
+	nodes, meanKbps := v.cameraPlanner.rateNodes(now, v.nodes, v.getCameraTraffic)
 	if !v.cameraPlanner.updateBalancing(now, nodes, meanKbps, cameraKbps) {
 		return nil, false
 	}
@@ -54,7 +54,7 @@ func (v *View) PlanViewerFlows(now media.Instant) []Flow {
 		return nil
 	}
 	feedCount := float64(own.Load.FeedCount)
-	nodes, meanFeedCount := v.rateNodes(now, func(node *Node) float64 { return float64(node.Load.FeedCount) })
+	nodes, meanFeedCount := v.viewerPlanner.rateNodes(now, v.nodes, func(node *Node) float64 { return float64(node.Load.FeedCount) })
 	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, meanFeedCount, viewerFeedCount); own.Health.Stalling && feedCount > 0 {
 		return v.planViewerEvacuation(feedCount)
 	} else if !isBalancing || now < v.GetCalmTime() {

@@ -14,6 +14,7 @@ import (
 func TestHandOverImprovesTheMembers(t *testing.T) {
 	type ids = [3]mesh.NodeID
 	stalling, degraded, stopping, fit := mesh.Health{Stalling: true}, mesh.Health{Degraded: true}, mesh.Health{Stopping: true}, mesh.Health{}
+	slowDisk := mesh.Health{DiskTooSlow: true}
 	for name, test := range map[string]struct {
 		// domains has a letter for each node. The nodes beyond healths are fit.
 		domains           string
@@ -28,6 +29,9 @@ func TestHandOverImprovesTheMembers(t *testing.T) {
 		"stalling owner":            {"abcd", []mesh.Health{stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{2, 3, 1}, 0},
 		"stalling owner, unwatched": {"abcd", []mesh.Health{stalling}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingStalls},
 		"degraded owner, unwatched": {"abcd", []mesh.Health{degraded}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"slow disk, watched":        {"abcd", []mesh.Health{slowDisk}, false, UrgencyWatched, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"slow disk, unwatched":      {"abcd", []mesh.Health{slowDisk}, false, UrgencyStreaming, ids{1, 2, 3}, ids{2, 3, 1}, lastingDegradation},
+		"all disks are slow":        {"abc", []mesh.Health{slowDisk, slowDisk, slowDisk}, false, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
 		"stalling replica":          {"abcd", []mesh.Health{fit, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{}, 0},
 		"both others stall":         {"abcd", []mesh.Health{fit, stalling, stalling}, false, UrgencyWatched, ids{1, 2, 3}, ids{1, 4, 2}, 0},
 		"stalling owner, idle":      {"abcd", []mesh.Health{stalling}, false, UrgencyIdle, ids{1, 2, 3}, ids{}, 0},

@@ -50,6 +50,8 @@ type planner struct {
 	// imbalances has an entry for each node of the previous plan, which was made at plannedAt.
 	imbalances map[mesh.NodeID]imbalance
 	plannedAt  media.Instant
+	// idleAt is when no node last had any traffic.
+	idleAt media.Instant
 }
 
 // imbalance is the history of one node's load.
@@ -65,10 +67,13 @@ func (n *Node) isBalanced(now media.Instant) bool {
 	return n.isCandidate() && n.getArrivalPenalty() == 0 && now >= n.TrustedAt()
 }
 
-// rateNodes returns the nodes that may give and take traffic, with their loads, and their mean traffic.
-func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nodes []nodeLoad, meanTraffic float64) {
+// rateNodes returns those of all that may give and take traffic, with their loads, and their mean traffic.
+func (p *planner) rateNodes(now media.Instant, all []*Node, getTraffic func(*Node) float64) (nodes []nodeLoad, meanTraffic float64) {
+	if !slices.ContainsFunc(all, func(node *Node) bool { return getTraffic(node) > 0 }) {
+		p.idleAt = now
+	}
 	var meanCores, meanUtilization float64
-	for _, node := range v.nodes {
+	for _, node := range all {
 		if node.isBalanced(now) {
 			nodes = append(nodes, nodeLoad{Node: node, traffic: getTraffic(node)})
 		}
@@ -93,7 +98,8 @@ func (v *View) rateNodes(now media.Instant, getTraffic func(*Node) float64) (nod
 func (n *Node) getArrivalTime() media.Instant { return max(n.TrustedAt(), n.fitSince) }
 
 // updateBalancing reports whether traffic should move. A node that has under half of meanTraffic at the moment at which it arrives or
-// recovers lacks load for a known reason, and does not wait for imbalanceDuration. item is the traffic of one typical camera or viewer.
+// recovers lacks load for a known reason, unless the traffic began after it came. It does not wait for imbalanceDuration.
+// item is the traffic of one typical camera or viewer.
 func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, meanTraffic, item float64) (isBalancing bool) {
 	lowest, highest, slack := math.Inf(1), 0.0, item/meanTraffic
 	for _, node := range nodes {
@@ -106,7 +112,8 @@ func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, meanTraff
 		if isInRange || !exists {
 			state.inRangeAt = now
 		}
-		isEmptyNewcomer := node.getArrivalTime() > p.plannedAt && node.traffic < meanTraffic/2 && node.load+slack < minLoad
+		isNewcomer := node.getArrivalTime() > p.plannedAt && max(node.ChangedAt, node.fitSince) >= p.idleAt
+		isEmptyNewcomer := isNewcomer && node.traffic < meanTraffic/2 && node.load+slack < minLoad
 		switch tolerance := max(loadTolerance, slack); {
 		case isEmptyNewcomer || now.Sub(state.inRangeAt) >= imbalanceDuration:
 			state.balancesUntil, state.isSurplus = now.Add(imbalanceDuration), node.load > 1

@@ -257,3 +257,32 @@ func TestNodeThatKeptMostCamerasWhileItWasDegradedGetsNoneForAMinute(t *testing.
 	m.runFor(imbalanceDuration)
 	assert.InEpsilon(t, 600, len(m.nodes[0].cameras), 0.1)
 }
+
+func TestFirstCamerasOfANewClusterDoNotMove(t *testing.T) {
+	m := &loadModel{}
+	for id := range mesh.NodeID(3) {
+		m.nodes = append(m.nodes, &modelNode{view: NewView(mesh.Member{Node: id + 1, Process: 1})})
+	}
+	m.runFor(StableDuration)
+	for index, cameraCount := range []int{60, 50, 10} {
+		m.nodes[index].cameras = slices.Repeat([]float64{1500}, cameraCount)
+	}
+	m.runFor(3 * PlanInterval)
+	assert.Zero(t, m.moveCount)
+}
+
+func TestNodeWhoseDiskStalledStaysEmptyForAMinuteAndLongerAfterEachRelapse(t *testing.T) {
+	m := newLoadModel(4, 600, 0)
+	for _, probation := range []time.Duration{minDiskProbation, 2 * minDiskProbation} {
+		m.nodes[0].health.DiskStalled, m.nodes[0].cameras, m.moveCount = true, nil, 0
+		for _, node := range m.nodes[1:] {
+			node.cameras = slices.Repeat([]float64{1500}, 800)
+		}
+		m.runFor(3 * time.Second)
+		m.nodes[0].health.DiskStalled = false
+		m.runFor(probation)
+		assert.Zero(t, m.moveCount)
+		m.runFor(30 * time.Second)
+		assert.InEpsilon(t, 600, len(m.nodes[0].cameras), 0.15)
+	}
+}

@@ -18,11 +18,13 @@ const (
 	maxProbation = 10 * time.Minute
 	// maxRecoveryTime limits the probation for watched cameras, which would otherwise stay on a node that is slow now.
 	maxRecoveryTime = 16 * time.Second
+	// minDiskProbation is the least probation after a disk has stalled or was too slow. It is fast again as soon as it has no load.
+	minDiskProbation = time.Minute
 	// troubleMemory is the time after a probation in which new trouble is a relapse.
 	troubleMemory = 5 * time.Minute
 )
 
-// probation is a node's history of degradation and false suspicions. See journal/stalling-hosts.md.
+// probation is a node's history of degradation, disk trouble and false suspicions. See journal/stalling-hosts.md.
 type probation struct {
 	// duration is zero for a node that has had no trouble.
 	duration time.Duration
@@ -46,11 +48,13 @@ func (p *probation) recordTrouble(now media.Instant) {
 	p.troubledAt = now
 }
 
-func isSlow(health mesh.Health) bool { return health.Degraded || health.Stalling }
+func isSlow(health mesh.Health) bool { return health.Degraded || health.Stalling || health.DiskTooSlow }
+
+func hasDiskTrouble(health mesh.Health) bool { return health.DiskStalled || health.DiskTooSlow }
 
 // getSlowdown returns how many times more slowly than the clock degradedTime grows.
 func getSlowdown(health mesh.Health) time.Duration {
-	if health.Stalling {
+	if health.Stalling && !health.DiskTooSlow {
 		return lastingStalls / lastingDegradation
 	}
 	return 1
@@ -63,8 +67,11 @@ func (p *probation) observeHealth(now media.Instant, previous, next mesh.Health)
 	} else {
 		p.degradedTime = max(p.degradedTime-elapsed/2, 0)
 	}
-	if p.observedAt = now; isSlow(next) && !isSlow(previous) {
+	if p.observedAt = now; isSlow(next) && !isSlow(previous) || next.DiskStalled && !previous.DiskStalled {
 		p.recordTrouble(now)
+	}
+	if hasDiskTrouble(previous) || hasDiskTrouble(next) {
+		p.duration, p.troubledAt = max(p.duration, minDiskProbation), now
 	}
 }
 

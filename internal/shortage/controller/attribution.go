@@ -21,6 +21,8 @@ func (c *Controller) updateScopes(now media.Instant) {
 		wider := c.listWiderScopes(scope, merged)
 		isExplained := slices.ContainsFunc(wider, func(s Scope) bool { return c.scopes[s].congestedCount > 0 })
 		switch isCovered := slices.ContainsFunc(wider, func(s Scope) bool { return c.scopes[s].congestedCount > 0 && c.scopes[s].isLimiting }); {
+		case scope.Kind == KindDisk:
+			state.applyDiskBudget(merged)
 		case isCovered:
 			state.regulator = regulator{tolerated: state.tolerated}
 		case state.isLimiting:

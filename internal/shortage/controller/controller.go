@@ -20,6 +20,7 @@ type Controller struct {
 	congestion                 map[NodeID]Congestion
 	portDelay                  time.Duration
 	route                      routeFilter
+	disk                       diskRegulator
 	hasViewerQueue, isDelegate bool
 	outside                    outsideState
 	scopes                     map[Scope]*scopeState
@@ -55,9 +56,9 @@ type Shortage struct {
 	Duration time.Duration
 }
 
-// IsOnNode reports whether the bottleneck is the CPU or port of node.
+// IsOnNode reports whether the bottleneck is the CPU, port or disk of node.
 func (s Shortage) IsOnNode(node NodeID) bool {
-	return s.Kind == KindNode && s.Node == node || s.Kind == KindEverything && s.IsInCluster
+	return (s.Kind == KindNode || s.Kind == KindDisk) && s.Node == node || s.Kind == KindEverything && s.IsInCluster
 }
 
 // New returns the controller of node self, which limits no camera.

@@ -60,6 +60,8 @@ const (
 	KindSiteLink
 	// KindNode is the cameras whose owner, Replica, Standby or edge is one node.
 	KindNode
+	// KindDisk is the cameras whose owner or Replica is one node.
+	KindDisk
 	// KindCarrier is the paths from one block of addresses.
 	KindCarrier
 	// KindCell is the cameras near one position.

@@ -31,6 +31,7 @@ const (
 type summary struct {
 	evidence
 	load
+	diskBudget
 	Scope Scope `cbor:"21,keyasint"`
 	// NeedsReports asks every node to report this scope.
 	NeedsReports bool `cbor:"22,keyasint,omitempty"`
@@ -207,10 +208,14 @@ func (c *Controller) attributeLoss() {
 // buildReport has no summary while no node sees congestion, and then needs no message.
 func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Feed) *report {
 	c.attributeLoss()
+	ownDiskBudget := c.collectDiskBudget()
 	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint32{}}
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		state := c.scopes[scope]
 		s := summary{Scope: scope, evidence: state.own, IsLimiting: state.isLimiting}
+		if scope == (Scope{Kind: KindDisk, Node: c.self}) {
+			s.diskBudget = ownDiskBudget
+		}
 		if s.NeedsReports = state.isLimiting || state.own.isSuspect(scope, 1, state.tolerated); s.NeedsReports {
 			state.reportUntil = now.Add(reportingDuration)
 		}
@@ -243,7 +248,7 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 // sees the congestion too therefore adds its delays only if this one has too few.
 func (c *Controller) mergeReports(scope Scope) *summary {
 	merged := c.mergeLocalReports(scope)
-	if scope.Kind == KindNode && merged.CameraCount == 0 { // This subcluster has nothing to limit there.
+	if scope.Kind == KindDisk || scope.Kind == KindNode && merged.CameraCount == 0 { // Only the cameras of one subcluster load it.
 		return merged
 	}
 	localCounts := [...]int{len(merged.UplinkDelays), len(merged.FeedDelays)}
@@ -286,4 +291,7 @@ func (s *summary) addSummary(part *summary) {
 	s.addEvidence(&part.evidence)
 	s.addLoad(&part.load)
 	s.IsLimiting = s.IsLimiting || part.IsLimiting
+	if part.BudgetKbps > 0 {
+		s.diskBudget = part.diskBudget
+	}
 }

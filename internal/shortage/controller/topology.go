@@ -89,6 +89,8 @@ func (v viewpoint) carries(scope Scope, camera *Camera, path *Path) bool {
 		return v.isReachedOver(scope, camera.Replica) || v.isReachedOver(scope, camera.Standby) || v.isReachedOver(scope, path.Edge)
 	case KindNode:
 		return scope.Node == v.self || scope.Node == camera.Replica || scope.Node == camera.Standby || scope.Node == path.Edge
+	case KindDisk:
+		return scope.Node == v.self || scope.Node == camera.Replica
 	case KindCarrier:
 		return scope.Addresses.Contains(path.Source.Unmap())
 	default:

@@ -75,7 +75,7 @@ func (c *Controller) buildTotals(now media.Instant) []byte {
 	c.outside.unsentCells = c.outside.unsentCells[:0]
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		state := c.scopes[scope]
-		if now >= state.reportUntil {
+		if now >= state.reportUntil || scope.Kind == KindDisk {
 			continue
 		}
 		total := c.mergeLocalReports(scope)
