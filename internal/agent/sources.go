@@ -117,7 +117,8 @@ func (c *camera) readSource(ctx context.Context, settings source.Config, videoTr
 			c.speech.setSource(sourceCtx, backchannel)
 		})
 	}
-	isDiskWorking := true
+	// A pipe or a file drops nothing before it is read, so the wait for its first frame is no evidence of a loss.
+	isDiskWorking, canDropFrames := true, strings.Contains(settings.Location, "://")
 	settings.Emit = func(frame source.Frame) error {
 		if frame.Track == media.TrackVideo {
 			frame.Track = videoTrack
@@ -128,7 +129,8 @@ func (c *camera) readSource(ctx context.Context, settings source.Config, videoTr
 		previousState := previousStates[frame.Track]
 		previousStates[frame.Track] = trackInactive
 		c.loop.events <- func(now media.Instant) { // also after ctx has ended
-			frame.FollowsLoss = frame.FollowsLoss || previousState == trackActive && frame.Captured.Sub(c.nextCaptureAt[frame.Track]) < maxRestartDuration
+			isInterrupted := previousState == trackActive && frame.Captured.Sub(c.nextCaptureAt[frame.Track]) < maxRestartDuration
+			frame.FollowsLoss = frame.FollowsLoss || canDropFrames && isInterrupted
 			frame.MayFollowLoss = frame.MayFollowLoss || previousState != trackInactive
 			c.captureFrame(now, frame)
 		}
