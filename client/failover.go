@@ -48,7 +48,7 @@ func (a *attempt) discardResponse() {
 func describeMark(baseURL string, header http.Header) string {
 	switch {
 	case header.Get(NoQuorumHeader) != "":
-		return baseURL + " has no quorum, and no node with a quorum answered: changes and alerts may not have passed between it and the other nodes"
+		return baseURL + " has no quorum or reaches no index node, and no other node gave a complete answer: changes and alerts may not have passed between it and the other nodes"
 	case header.Get(SingleCopyHeader) != "":
 		return baseURL + " has not confirmed a second copy of the event, which other nodes may not show yet"
 	}
