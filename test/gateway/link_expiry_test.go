@@ -12,15 +12,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/localcluster"
 )
 
-func TestCallerLinkExpiresWhileNoNodeAnswers(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	gateway := f.startGateway("only")
+// claimCallerLink returns a new link that a phone has claimed, and the URL to which that may push.
+func (f *fixture) claimCallerLink(gateway *localcluster.Gateway, lifetimeSeconds int) (link client.CallerLink, pushURL string) {
+	t := f.t
 	_, err := f.getClip()
 	require.NoError(t, err)
-	link, err := f.admin.CreateCallerLink(t.Context(), client.CallerLinkRequest{LifetimeSeconds: 20})
+	link, err = f.admin.CreateCallerLink(t.Context(), client.CallerLinkRequest{LifetimeSeconds: lifetimeSeconds})
 	require.NoError(t, err)
 	_, fragment, _ := strings.Cut(link.URL, "#")
 	body, err := json.Marshal(client.PhoneRequest{Action: "claim", Link: fragment, Phone: strings.Repeat("a", 32)})
@@ -31,7 +31,14 @@ func TestCallerLinkExpiresWhileNoNodeAnswers(t *testing.T) {
 	defer response.Body.Close()
 	var claimed client.PhoneResponse
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&claimed))
-	pushURL := "rtmp://balancer/live/" + claimed.PushSecret
+	return link, "rtmp://balancer/live/" + claimed.PushSecret
+}
+
+func TestCallerLinkExpiresWhileNoNodeAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	gateway := f.startGateway("only")
+	link, pushURL := f.claimCallerLink(gateway, 20)
 	ended := f.startEncoder(pushURL, gateway)
 	f.waitForHolder(client.CameraKey{ID: link.Camera, Name: link.Name}, gateway)
 
