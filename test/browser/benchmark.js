@@ -1,9 +1,10 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [weak] [tiles] [views] [recordings] [map] [alerts] [--minutes 10]
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [weak] [tiles] [views] [features] [recordings] [map] [alerts] [--minutes 10]
 // --minutes is the duration of wall, weak and tiles, and the length of the footage of recordings.
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { measureAlerts } from "./alert-benchmark.js";
+import { measureFeatures } from "./feature-benchmark.js";
 import { encodeVideo, watchBarcodes, writeFrames } from "./harness/barcode-video.js";
 import { launchBrowser, openPage, signInWithLink } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
@@ -16,7 +17,7 @@ import { measureLargeWalls, measureWeakLinks, observeWall } from "./wall-benchma
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
 const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, weak: measureWeakLinks, tiles: measureLargeWalls, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, weak: measureWeakLinks, tiles: measureLargeWalls, views: measureViews, features: measureFeatures, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {

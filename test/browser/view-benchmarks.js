@@ -10,7 +10,7 @@ const RECORDED_CAMERA_IDS = [1, 2, 3, 4, 5, 6];
 const ADMIN_PAGES = ["cameras", "holds", "retention", "users", "tokens", "audit", "cluster"];
 
 /** Runs the steps in order, REPEAT_COUNT times. Each is a name and the last three arguments of timeAction. */
-async function timeSteps(page, steps, details) {
+export async function timeSteps(page, steps, details) {
   const samples = steps.map(() => []);
   for (let repetition = 0; repetition < REPEAT_COUNT; repetition++) {
     for (const [index, [, ...step]] of steps.entries()) samples[index].push(await timeAction(page, ...step));
@@ -18,7 +18,7 @@ async function timeSteps(page, steps, details) {
   steps.forEach(([name], index) => printResult(name, samples[index], details));
 }
 
-function createNavigation({ cluster, page }, path) {
+export function createNavigation({ cluster, page }, path) {
   return async () => {
     // A change of the fragment alone would not load the page again.
     await page.goto(`${cluster.addresses[0]}/livez`);
@@ -27,7 +27,7 @@ function createNavigation({ cluster, page }, path) {
 }
 
 /** Registers cameras until there are cameraCount, and a legal hold for every CAMERAS_PER_HOLD of them. */
-async function growFleet(cluster, cameraCount) {
+export async function growFleet(cluster, cameraCount) {
   const period = { start: new Date(Date.now() - 3_600_000), end: new Date() };
   for (let count = (await cluster.requestJSON("GET", "/cameras?limit=1")).total_count; count < cameraCount;) {
     const cameras = Array.from({ length: Math.min(cameraCount - count, 1000) }, () => ({ name: `Car ${++count}`, group: `district ${count % 20}` }));
