@@ -1,5 +1,5 @@
 // Share links as a supervisor sees them, on the wall and under Administration.
-import { createActions, createBadge, createButton, createRegion, createTable, createTime } from "../admin/elements.js";
+import { createActions, createBadge, createButton, createPagedRegion, createTable, createTime, PAGE_SIZE } from "../admin/elements.js";
 import { createField, openForm } from "../admin/forms.js";
 import { setCameraName } from "./camera-name.js";
 import { createElement, openDialog, setText } from "./dom.js";
@@ -90,10 +90,11 @@ function showNewLink(link) {
  * @param {number} [cameraId] Selects the working links of one camera.
  */
 export function createShareLinkRegion(cameraId) {
-  const { element, refresh } = createRegion(async (signal) => {
+  const { element, refresh } = createPagedRegion("link", async (offset, signal) => {
     /** @type {{links: ShareLink[]}} */
     const { links } = await requestJSON("GET", `/share-links?camera=${cameraId ?? ""}`, undefined, signal);
-    return [createTable(links.filter(({ state }) => !cameraId || state === "active"), "No share links.", {
+    const listed = links.filter(({ state }) => !cameraId || state === "active");
+    const table = createTable(listed.slice(offset, offset + PAGE_SIZE), "No share links.", {
       Link: ({ id, title }) => createElement("div", {}, title && createElement("div", {}, title), createElement("code", { className: "muted" }, id)),
       ...!cameraId && { Cameras: (/** @type {ShareLink} */ link) => link.camera_names.join(", ") },
       Shows: describeContent,
@@ -101,7 +102,8 @@ export function createShareLinkRegion(cameraId) {
       By: (link) => link.created_by,
       ...!cameraId && { State: (/** @type {ShareLink} */ { state }) => createBadge(STATE_BADGES[state][0], STATE_BADGES[state][1]) },
       "": (link) => ["active", "suspended"].includes(link.state) && createActions(createButton("Revoke", () => openRevokeForm(link, refresh), "danger")),
-    })];
+    });
+    return { table, totalCount: listed.length };
   });
   return element;
 }
