@@ -71,11 +71,12 @@ func BenchmarkRecordings(b *testing.B) {
 				"GET /api/v1/export?camera=1&MINUTE", "GET /api/v1/export?camera=1&PERIOD",
 				"GET /api/v1/cameras/1/positions?MINUTE", "GET /api/v1/cameras/1/positions?DAY",
 				"GET /api/v1/positions/search?bbox=-99,39,-98,40&PERIOD", "GET /api/v1/positions/search?bbox=0,0,1,1&PERIOD",
+				"GET /api/v1/positions/search?latitude=39.83&longitude=-98.58&radius_m=300&PERIOD",
 				"status", "timeline id:1 --start 4d", "replay id:1 --start 4d", "export id:1 --start 4d -o COUNT.zip",
 				"verify whole.zip --public-key KEY",
 				"position track id:1 --start 24h", "position search --latitude 39.83 --longitude -98.58 --start 4d",
 				"hold add id:1 --case COUNT --start 4d", "hold list", "retention list",
-				`PUT /api/v1/groups/district%201/retention {"retention_s":2592000}`,
+				`PUT /api/v1/groups/district%201/retention?confirm_deletion=true {"retention_s":2592000}`,
 			)
 		})
 	}
