@@ -109,10 +109,12 @@ func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, meanTraff
 	for _, node := range nodes {
 		state, exists := p.imbalances[node.Info.ID]
 		isInRange := node.load+slack >= minLoad && node.load-slack <= maxLoad
-		if isInRange || !exists {
+		isNewcomer := node.getArrivalTime() > p.plannedAt && max(node.ChangedAt, node.fitSince) >= p.idleAt
+		if isNewcomer && !isInRange { // The time of a probation counts.
+			state.inRangeAt = max(node.ChangedAt, node.fitSince)
+		} else if isInRange || !exists {
 			state.inRangeAt = now
 		}
-		isNewcomer := node.getArrivalTime() > p.plannedAt && max(node.ChangedAt, node.fitSince) >= p.idleAt
 		isEmptyNewcomer := isNewcomer && node.traffic < meanTraffic/2 && node.load+slack < minLoad
 		switch tolerance := max(loadTolerance, slack); {
 		case isEmptyNewcomer || now.Sub(state.inRangeAt) >= imbalanceDuration:
