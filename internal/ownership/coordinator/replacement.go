@@ -55,6 +55,9 @@ func (c *Coordinator) getAbandonTime(camera *cameraState) media.Instant {
 		case c.view.IsAlive(member):
 		case c.isBehindCutLink(camera, member):
 			deadline = max(deadline, max(c.getSuspicionTime(camera, member), camera.epochAppliedAt).Add(cutLinkDelay))
+			if node := c.view.Node(member.Node); node.ReturnedAt > node.ChangedAt { // After a partition, the links return one by one.
+				deadline = max(deadline, node.ReturnedAt.Add(recoveryDelay))
+			}
 		default:
 			if deadline = max(deadline, c.getSuspicionTime(camera, member)); !c.isReachable(member.Node) {
 				silentCount++

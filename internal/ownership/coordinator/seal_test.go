@@ -165,3 +165,22 @@ func TestMembersFinishARevocationWhoseNodeFailsAfterTheCommit(t *testing.T) {
 	c.runUntil(func() bool { return !c.stored.HasUnendedConfigurations() })
 	assert.Equal(t, 2, c.commitCount)
 }
+
+func TestStandbyWhoseSiteReturnsWaitsForItsOwnLinks(t *testing.T) {
+	for _, demand := range []media.Demand{0, media.DemandWatched} {
+		c := newTestCluster(t, 5)
+		c.demand, c.hasQuorum = demand, false
+		for _, inside := range []mesh.NodeID{3, 4} {
+			for _, outside := range []mesh.NodeID{1, 2, 5} {
+				c.cutLink(inside, outside)
+			}
+		}
+		c.runFor(3 * time.Second)
+		// The link from the standby's neighbor to the replica returns first.
+		c.cutLinks[link{2, 4}], c.cutLinks[link{4, 2}] = false, false
+		c.observeNodes()
+		c.getNode(1).isStopped, c.hasQuorum = true, true // The owner would replace the standby first.
+		c.runFor(time.Second)
+		assert.Zero(t, c.commitCount, "demand %v: %+v", demand, c.stored.Configuration)
+	}
+}

@@ -25,6 +25,9 @@ type Node struct {
 	ChangedAt media.Instant
 	// LateSince is when the node's heartbeats became late. It is media.Never while they are on time, and after a closed connection.
 	LateSince media.Instant
+	// ReturnedAt is when a node of this subcluster was last reached again, by any node, after none had reached it.
+	ReturnedAt    media.Instant
+	isMissedByAll bool
 	// Load is from the last Observation or View.ApplyLoads.
 	Load mesh.Load
 	// fitSince is when Penalty last became zero.
@@ -118,6 +121,12 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 			if node := v.nodesByID[id]; node != nil && link.Reachable {
 				node.isReachedByLink = true
 			}
+		}
+	}
+	for _, node := range v.nodes {
+		wasMissed := node.isMissedByAll
+		if node.isMissedByAll = !node.Reachable && !v.IsReachedByPeer(node.Info.ID); wasMissed && !node.isMissedByAll {
+			node.ReturnedAt = now
 		}
 	}
 	reachedMajority := v.reachesMajority
