@@ -16,7 +16,7 @@ export const BATCH_SIZE = 5000;
  *   send: (ids: number[], revision: string) => Promise<unknown>}} options
  * @param {...import("../lib/dom.js").Child} fields
  */
-function openBatchForm({ cameras, send, onChange, ...options }, ...fields) {
+export function openBatchForm({ cameras, send, onChange, ...options }, ...fields) {
   const progress = createProgress("done");
   let doneCount = 0;
   const sendBatches = async () => {
@@ -28,7 +28,7 @@ function openBatchForm({ cameras, send, onChange, ...options }, ...fields) {
       doneCount += batch.length;
     }
   };
-  openForm({ ...options, submit: () => sendBatches().finally(onChange) }, createGroupSummary(cameras), ...fields, progress.element);
+  return openForm({ ...options, submit: () => sendBatches().finally(onChange) }, createGroupSummary(cameras), ...fields, progress.element);
 }
 
 /**

@@ -1,18 +1,13 @@
 import { CAMERA_STATES, describeState, isConnected } from "../console/camera-state.js";
 import { createElement, showToast } from "../lib/dom.js";
 import { formatBytes, formatError } from "../lib/format.js";
-import { requestList } from "../lib/request.js";
 import { openDeleteForm, openMoveForm, openRevokeForm } from "./camera-batches.js";
 import { openAddForm, openDeviceApproval, openEditForm, openFootageApproval, openRotateForm } from "./camera-forms.js";
-import { listGroups } from "./camera-groups.js";
 import { openImportForm } from "./camera-import.js";
 import { createUndeliveredWarning, openReissueForm } from "./camera-keys.js";
-import { createSelection } from "./camera-selection.js";
-import {
-  createActions, createBadge, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE,
-} from "./elements.js";
-import { restoreFilters } from "./filters.js";
-import { createField, createSelect } from "./forms.js";
+import { createCameraList } from "./camera-list.js";
+import { createActions, createBadge, createButton, createHeading, createTime } from "./elements.js";
+import { createSelect } from "./forms.js";
 import { openSourceForm } from "./source-forms.js";
 import { openCameraUploadForm } from "./upload-forms.js";
 
@@ -34,6 +29,8 @@ import { openCameraUploadForm } from "./upload-forms.js";
  * @property {number} [rate_limit_kbps]
  * @property {boolean} [low_rate]
  * @property {string} [agent_version]
+ * @property {"supported" | "unsupported" | "gateway"} [management]
+ * @property {import("./agent-settings.js").SettingsStatus} [settings]
  * @property {string} [last_contact]
  * @property {number} [backlog_bytes]
  * @property {number} [backlog_orphaned_on]
@@ -95,62 +92,30 @@ export const CAMERA_COLUMNS = {
 
 /** @param {import("./main.js").PageContext} context */
 export function createCamerasPage({ isAdministrator }) {
-  const search = createElement("input", { type: "search", placeholder: "Name, group or external ID" });
-  const group = createSelect({ "": "All groups" });
-  const filter = createSelect(FILTERS);
-  const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
-  const page = createElement("input", { type: "hidden" });
-  const saveFilters = restoreFilters({ search, group, filter, sort, page });
-  const formatFilters = () => `${new URLSearchParams({ search: search.value, group: group.value })}&${filter.value}`;
-  /** @returns {Promise<Camera[]>} */
-  const listMatches = async () => (await requestList(`/cameras?${formatFilters()}`, "cameras")).cameras;
   const warning = createUndeliveredWarning();
-  const reissueButton = createButton("Reissue keys", () => listMatches().then(reissueUnusedKeys).catch((error) => showToast(formatError(error))));
-  const selection = createSelection(listMatches, {
-    ...isAdministrator && { Move: (cameras) => openMoveForm(cameras, refreshAfterAction), "Reissue keys": reissueUnusedKeys },
-    Revoke: (cameras) => openRevokeForm(cameras, refreshAfterAction),
-    ...isAdministrator && { Delete: (cameras) => openDeleteForm(cameras, refreshAfterAction) },
-  }, (isEmpty) => reissueButton.hidden = !isEmpty);
-  const columns = {
-    ...CAMERA_COLUMNS,
-    Name: (/** @type {Camera} */ camera) => createElement("div", { className: "selectable" }, selection.createCheckbox(camera), CAMERA_COLUMNS.Name(camera),
-      camera.external_id && createElement("small", { className: "muted", title: "External ID" }, camera.external_id)),
-    "": createCameraActions,
-  };
-  const list = createPagedRegion("camera", async (offset, signal) => {
-    page.value = offset > 0 ? String(offset / PAGE_SIZE + 1) : "";
-    if (list.element.isConnected) saveFilters();
-    const query = new URLSearchParams({ sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
-    /** @type {{cameras: Camera[], total_count: number}} */
-    const { cameras, total_count: totalCount } = await requestList(`/cameras?${query}&${formatFilters()}`, "cameras", signal);
-    signal.throwIfAborted();
-    selection.startPage(totalCount);
-    const emptyText = search.value || group.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
-    return { table: createTable(cameras, emptyText, columns), totalCount };
-  }, /^[1-9]\d{0,3}$/.test(page.value) ? (Number(page.value) - 1) * PAGE_SIZE : 0);
-  const oninput = () => {
-    selection.clear();
-    list.showFirstPage();
-  };
-  showGroups();
+  const reissueButton = createButton("Reissue keys", () => list.listMatches().then(reissueUnusedKeys).catch((error) => showToast(formatError(error))));
+  const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
+  const list = createCameraList({
+    filters: FILTERS,
+    parameters: { sort: ["Sort by", sort] },
+    columns: { ...CAMERA_COLUMNS, "": createCameraActions },
+    actions: {
+      ...isAdministrator && { Move: (cameras) => openMoveForm(cameras, refreshAfterAction), "Reissue keys": reissueUnusedKeys },
+      Revoke: (cameras) => openRevokeForm(cameras, refreshAfterAction),
+      ...isAdministrator && { Delete: (cameras) => openDeleteForm(cameras, refreshAfterAction) },
+    },
+    onSelectionChange: (isEmpty) => reissueButton.hidden = !isEmpty,
+  });
 
   function refresh() {
     list.refresh();
+    list.showGroups();
     warning.refresh();
-    showGroups();
   }
 
   function refreshAfterAction() {
-    selection.clear();
+    list.clearSelection();
     refresh();
-  }
-
-  async function showGroups() {
-    const names = (await listGroups().catch(() => [])).map(({ name }) => name);
-    const selected = group.value;
-    const options = [...new Set([...names, selected])].filter(Boolean).sort((a, b) => a.localeCompare(b, undefined, { numeric: true }));
-    group.replaceChildren(group.options[0], ...options.map((name) => new Option(name, name)));
-    group.value = selected;
   }
 
   /** @param {Camera[]} cameras */
@@ -188,9 +153,6 @@ export function createCamerasPage({ isAdministrator }) {
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),
       isAdministrator && createButton("Add camera", () => openAddForm(refresh), "primary")),
     warning.element,
-    createElement("div", { className: "row filters", oninput },
-      createField("Search", search), createField("Group", group), createField("Show", filter), createField("Sort by", sort)),
-    selection.element,
-    list.element,
+    ...list.elements,
   ];
 }

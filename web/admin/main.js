@@ -2,6 +2,7 @@ import { createElement } from "../lib/dom.js";
 import { includesRole } from "../lib/roles.js";
 import { startShell } from "../lib/shell.js";
 import { createAccountPage } from "./account.js";
+import { createAgentsPage } from "./agents.js";
 import { createAuditPage } from "./audit.js";
 import { createCamerasPage } from "./cameras.js";
 import { createClusterPage } from "./cluster.js";
@@ -26,6 +27,7 @@ import { createWebhooksPage } from "./webhooks.js";
 /** @type {{id: string, title: string, role: string, createPage: (context: PageContext) => Node[]}[]} */
 const PAGES = [
   { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
+  { id: "agents", title: "Agents", role: "administrator", createPage: createAgentsPage },
   { id: "gateways", title: "Gateways", role: "administrator", createPage: createGatewaysPage },
   { id: "holds", title: "Legal holds", role: "supervisor", createPage: createHoldsPage },
   { id: "sharing", title: "Sharing", role: "supervisor", createPage: createSharingPage },
