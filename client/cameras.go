@@ -54,6 +54,8 @@ type Camera struct {
 	AgentVersion string `json:"agent_version,omitempty"`
 	// Management is empty until the agent has reported.
 	Management Management `json:"management,omitempty"`
+	// Settings is nil if the agent's settings have never been changed. A camera view omits it.
+	Settings *SettingsStatus `json:"settings,omitempty"`
 	// RateLimitKbps is set while the cluster slows this camera's upload for watched cameras.
 	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
 	// LowRate means that the camera is live on its low-rate video, and uploads the main video later.
@@ -152,6 +154,8 @@ type CameraFilter struct {
 	HasError   bool
 	Error      string
 	Management Management
+	// Settings has values of SettingsState, with commas between them.
+	Settings string
 	// Parameters has further query parameters of the list.
 	Parameters map[string]string
 	// Sort is "name", "id", "last_contact" (oldest first) or "backlog" (largest first).
@@ -182,6 +186,7 @@ func (filter CameraFilter) encode() url.Values {
 	setParameter(query, "has_error", filter.HasError)
 	setParameter(query, "error", filter.Error)
 	setParameter(query, "management", filter.Management)
+	setParameter(query, "settings", filter.Settings)
 	setParameter(query, "sort", filter.Sort)
 	setParameter(query, "offset", filter.Offset)
 	setParameter(query, "limit", filter.Limit)

@@ -6,6 +6,25 @@ info:
 security:
   - bearer: []
 paths:
+  /api/v1/agents/settings:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SettingsChange"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/SettingsChangeResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Change the desired settings of the selected cameras. It does not wait for their agents. With neither set nor reset, they try their settings again.
+      x-role: administrator
   /api/v1/alarms:
     get:
       responses:
@@ -138,6 +157,7 @@ paths:
         - $ref: "#/components/parameters/query.error"
         - $ref: "#/components/parameters/query.has_error"
         - $ref: "#/components/parameters/query.management"
+        - $ref: "#/components/parameters/query.settings"
         - $ref: "#/components/parameters/query.near"
         - $ref: "#/components/parameters/query.sort"
         - $ref: "#/components/parameters/query.offset"
@@ -508,6 +528,21 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Replace a camera's stream key, revoked or not.
+      x-role: administrator
+  /api/v1/cameras/{id}/settings:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraSettings"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Get the desired settings of a camera's agent, and those in effect if it is connected. Sources show only their scheme and host.
       x-role: administrator
   /api/v1/cameras/{id}/snapshots:
     post:
@@ -2171,6 +2206,12 @@ components:
       name: seconds
       schema:
         type: integer
+    query.settings:
+      description: Only cameras whose remote settings are pending, trial, deferred, applied, partial, undone, refused or ahead, or several with commas.
+      in: query
+      name: settings
+      schema:
+        type: string
     query.silent_for:
       description: Only cameras with no contact for this duration, such as 90s or 24h.
       in: query
@@ -2579,6 +2620,8 @@ components:
           type: array
         rate_limit_kbps:
           type: integer
+        settings:
+          $ref: "#/components/schemas/SettingsStatus"
         source_delay_unknown:
           type: boolean
         source_error:
@@ -2693,6 +2736,8 @@ components:
           type: integer
         replica_node:
           type: integer
+        settings:
+          $ref: "#/components/schemas/SettingsStatus"
         source_delay_unknown:
           type: boolean
         source_error:
@@ -2829,6 +2874,19 @@ components:
         - old_group
         - group
       type: object
+    CameraSettings:
+      properties:
+        agent_error:
+          type: string
+        settings:
+          items:
+            $ref: "#/components/schemas/Setting"
+          type: array
+        status:
+          $ref: "#/components/schemas/SettingsStatus"
+      required:
+        - settings
+      type: object
     CameraUpdate:
       properties:
         external_id:
@@ -2837,6 +2895,16 @@ components:
           type: string
         name:
           type: string
+      type: object
+    ChangedSettings:
+      properties:
+        id:
+          type: integer
+        revision:
+          type: integer
+      required:
+        - id
+        - revision
       type: object
     DeleteCamerasRequest:
       properties:
@@ -4229,6 +4297,71 @@ components:
         - has_password
         - addresses
       type: object
+    Setting:
+      properties:
+        desired:
+          type: string
+        effective:
+          type: string
+        name:
+          type: string
+        origin:
+          type: string
+      required:
+        - name
+      type: object
+    SettingsChange:
+      properties:
+        all:
+          type: boolean
+        cameras:
+          items:
+            type: integer
+          type: array
+        filter:
+          additionalProperties:
+            type: string
+          type: object
+        interrupt:
+          type: boolean
+        reset:
+          items:
+            type: string
+          type: array
+        set:
+          additionalProperties:
+            type: string
+          type: object
+      type: object
+    SettingsChangeResult:
+      properties:
+        changed:
+          items:
+            $ref: "#/components/schemas/ChangedSettings"
+          type: array
+        skipped:
+          items:
+            $ref: "#/components/schemas/SkippedSettings"
+          type: array
+      required:
+        - changed
+        - skipped
+      type: object
+    SettingsStatus:
+      properties:
+        applied_revision:
+          type: integer
+        desired_revision:
+          type: integer
+        detail:
+          type: string
+        state:
+          type: string
+      required:
+        - state
+        - desired_revision
+        - applied_revision
+      type: object
     ShareLink:
       properties:
         audio:
@@ -4311,6 +4444,19 @@ components:
           type: string
         username:
           type: string
+      type: object
+    SkippedSettings:
+      properties:
+        id:
+          type: integer
+        name:
+          type: string
+        reason:
+          type: string
+      required:
+        - id
+        - name
+        - reason
       type: object
     Snapshot:
       properties:

@@ -93,6 +93,7 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 	flags.Func("spool-limit", "largest `size` of the spool, such as 32GB (default: most of the free space)", func(text string) error {
 		return f.SpoolLimit.UnmarshalText([]byte(text))
 	})
+	flags.StringSliceVar(&f.Locked, "locked", nil, "`names` of settings that the cluster cannot change, such as source,no_audio, or all")
 	f.DSCP = config.DefaultDSCP
 	flags.Func("dscp", "DSCP `number` by which a router can prefer the agent's packets; 0 for none (default 34, AF41)", func(text string) error {
 		return f.DSCP.UnmarshalText([]byte(text))
@@ -105,7 +106,10 @@ func (f *agentFlags) loadVehicle() (config.Vehicle, error) {
 	if f.vehicleFile != "" {
 		return config.LoadVehicle(f.vehicleFile)
 	}
-	vehicle := config.Vehicle{Cameras: []config.Camera{f.camera}, GPSDAddress: f.GPSDAddress, SpoolLimit: f.SpoolLimit, DSCP: f.DSCP}
+	vehicle := config.Vehicle{Cameras: []config.Camera{f.camera}, GPSDAddress: f.GPSDAddress, SpoolLimit: f.SpoolLimit, DSCP: f.DSCP, Locked: f.Locked}
+	if err := config.CheckVehicleLocks(f.Locked); err != nil {
+		return vehicle, fmt.Errorf("--locked: %w", err)
+	}
 	camera := &vehicle.Cameras[0]
 	camera.Source = cmp.Or(camera.Source, os.Getenv("FIELDCAM_SOURCE"))
 	camera.LowSource = cmp.Or(camera.LowSource, os.Getenv("FIELDCAM_LOW_SOURCE"))

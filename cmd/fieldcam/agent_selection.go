@@ -42,7 +42,7 @@ func (f *agentSelectionFlags) resolve(in invocation, references []string) (selec
 
 // refuseEmptyFilters keeps an unset shell variable from widening a selection.
 func refuseEmptyFilters(command *cobra.Command) error {
-	for _, name := range []string{"search", "group", "agent-version", "error"} {
+	for _, name := range []string{"search", "group", "agent-version", "error", "settings"} {
 		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
 			return errors.New("--" + name + " has no value")
 		}

@@ -73,6 +73,7 @@ func addCameraFilterFlags(command *cobra.Command, filter *client.CameraFilter) {
 	flags.BoolVar(&filter.HasError, "has-error", false, "only cameras whose agent reports an error")
 	flags.StringVar(&filter.Error, "error", "", "only cameras whose agent reports an error that contains `text`")
 	addChoiceFlag(command, &filter.Management, "management", "only agents whose remote management is in this `state`", "supported", "unsupported", "gateway")
+	flags.StringVar(&filter.Settings, "settings", "", "only cameras whose remote settings are in these `states`, such as pending,undone")
 }
 
 func addCameraRows(table textTable, cameras ...client.Camera) {

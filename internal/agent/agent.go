@@ -57,13 +57,20 @@ func Run(ctx context.Context, settings Config) error {
 		budget:   spool.NewBudget(0),
 	}
 	loop.config.Vehicle = config.Vehicle{}
-	change, err := loop.prepareChange(settings.Vehicle)
+	runContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loop.remote = newRemoteSettings(runContext, loop)
+	var change *vehicleChange
+	err := loop.remote.loadVehicle(settings.Vehicle, func(vehicle config.Vehicle) (err error) {
+		change, err = loop.prepareChange(vehicle)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	control.RemoveStaleSockets(settings.SpoolDirectory)
-	runContext, cancel := context.WithCancel(ctx)
 	loop.applyChange(runContext, readClock(), change)
+	loop.remote.publishReports()
 	loop.restartWatchers(runContext)
 	loop.goroutines.Go(func() { loop.serveReloads(runContext) })
 	err = loop.processEvents(runContext)

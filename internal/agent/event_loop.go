@@ -31,6 +31,8 @@ type eventLoop struct {
 	cameras         []*camera
 	schedulingDelay schedulingDelay
 	management      management
+	// remote is nil for a HostedCamera.
+	remote *remoteSettings
 	// onRefusal is HostedConfig.OnRefusal.
 	onRefusal func()
 	// err ends the loop.

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/settings/trial"
 )
 
 // vehicleChange is a configuration whose spools and sockets are open, so that applying it cannot fail.
@@ -26,30 +28,39 @@ type vehicleChange struct {
 
 // serveReloads is the only cause of changes to l.config, l.cameras and the cameras' settings after the start, so it may read them.
 func (l *eventLoop) serveReloads(ctx context.Context) {
-	for {
+	for nextPoll := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.config.ReloadSignals:
+			if err := l.reloadVehicle(); err != nil {
+				l.config.Logger.Error("the reload failed; the configuration is unchanged", "error", err)
+			} else {
+				l.config.Logger.Info("the configuration is reloaded")
+			}
+		case <-l.remote.received:
+		case <-nextPoll:
 		}
-		if err := l.reloadVehicle(ctx); err != nil {
-			l.config.Logger.Error("the reload failed; the configuration is unchanged", "error", err)
-		} else {
-			l.config.Logger.Info("the configuration is reloaded")
+		if nextPoll = nil; l.remote.pollTrials() {
+			nextPoll = time.After(trial.PollInterval)
 		}
 	}
 }
 
-// reloadVehicle restarts only the sources and sockets whose settings have changed. A camera that stays keeps its Core, and
-// the spools of the others open and close outside the event loop.
-func (l *eventLoop) reloadVehicle(ctx context.Context) error {
+func (l *eventLoop) reloadVehicle() error {
 	next, err := l.config.LoadVehicle()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(validateVehicle(next), validateNewSources(next, l.config.Vehicle)); err != nil {
+	if err := errors.Join(validateVehicle(next), validateNewSources(next, l.remote.local)); err != nil {
 		return err
 	}
+	return l.remote.loadVehicle(next, l.remote.ApplyVehicle)
+}
+
+// changeVehicle restarts only the sources and sockets whose settings have changed. A camera that stays keeps its Core, and
+// the spools of the others open and close outside the event loop.
+func (l *eventLoop) changeVehicle(ctx context.Context, next config.Vehicle) error {
 	change, err := l.prepareChange(next)
 	if err != nil {
 		return err

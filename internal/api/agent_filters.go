@@ -24,6 +24,7 @@ var agentFilters = map[string]func(c *call, name string) agentCondition{
 	},
 	"has_error":  readHasErrorFilter,
 	"management": readManagementFilter,
+	"settings":   readSettingsFilter,
 }
 
 func readAgentConditions(c *call) (conditions []agentCondition) {

@@ -32,6 +32,7 @@ var auditActionLabels = map[string]string{
 	cancelRequestAction:   "Canceled footage request",
 	groupUploadAction:     "Set group's upload",
 	cameraUploadAction:    "Set camera's upload",
+	changeSettingsAction:  "Changed agent's settings",
 	"alert.raise":         "Raised alert",
 	"alert.acknowledge":   "Acknowledged alert",
 	"bookmark.add":        "Added bookmark",

@@ -109,6 +109,7 @@ func (s *Server) describePage(page []cameraMatch, matchCount int, states []clien
 	list := client.CameraList{Cameras: make([]client.Camera, 0, len(page)), TotalCount: matchCount, Partial: s.Directory.IsPartial()}
 	for _, match := range page {
 		if camera := s.Directory.DescribeLocally(match.camera); states == nil || slices.Contains(states, camera.State) {
+			camera.Settings = s.describeSettings(camera.ID, s.Directory.GetAgentDetails(camera.ID))
 			list.Cameras = append(list.Cameras, camera)
 		} else {
 			list.TotalCount--

@@ -98,6 +98,7 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		LostFrames:        status.Agent.LostFrames,
 		RefusedFrames:     status.Agent.RefusedFrames,
 	}
+	detail.Settings = s.describeSettings(camera.ID, status.Agent.Details)
 	if c.principal.Role.Includes(administrator) {
 		detail.PullAddress = formatPullAddress(camera.Source)
 	}

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
+	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
 )
@@ -44,6 +45,7 @@ var keysByAction = map[string]string{
 	cancelRequestAction:  upload.RequestKeyPrefix,
 	groupUploadAction:    upload.GroupKeyPrefix,
 	cameraUploadAction:   upload.CameraKeyPrefix,
+	changeSettingsAction: desired.KeyPrefix,
 	"gateway.add":        registry.KeyPrefix,
 	"gateway.revoke":     registry.KeyPrefix,
 	createShareAction:    auth.ShareLinkKeyPrefix,
@@ -118,6 +120,9 @@ func (ch *change) describeOp(op control.Op) (event outbox.Event, isObject bool) 
 	case upload.CameraKeyPrefix, upload.RequestKeyPrefix:
 		id, _ := parseCameraID(name)
 		event.Cameras, event.Detail = []outbox.Camera{s.outbox.DescribeCamera(id)}, fmt.Sprintf("%s %.200s", request.PathValue("request"), ch.call.body)
+	case desired.KeyPrefix:
+		id, _ := parseCameraID(name)
+		event.Cameras, event.Detail = []outbox.Camera{s.outbox.DescribeCamera(id)}, desired.DescribeOp(op)
 	case retentionKeys, upload.GroupKeyPrefix:
 		event.Cameras, event.Detail = []outbox.Camera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
 	case auth.ShareLinkKeyPrefix:

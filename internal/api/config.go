@@ -36,6 +36,7 @@ import (
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/restore"
+	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
@@ -83,9 +84,10 @@ type Config struct {
 	Monitor                  *health.Monitor
 	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.
-	WHEP       *whep.Server
-	Talk       *talk.Service
-	Management *management.Service
+	WHEP          *whep.Server
+	Talk          *talk.Service
+	Management    *management.Service
+	AgentSettings *desired.Service
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 

@@ -63,6 +63,9 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/{id}/approve-footage", supervisor,
 			commitAs("footage.approve", serveJSON(s.approveFootage, "reviewed_until"))},
 
+		{"GET /api/v1/cameras/{id}/settings", agentManager, serveJSON(s.getCameraSettings)},
+		{"POST /api/v1/agents/settings", agentManager, commitAs(changeSettingsAction, exchangeJSON(s.changeAgentSettings))},
+
 		{"POST /api/v1/gateway-cameras", administrator, commitAs("camera.add", exchangeJSON(s.addGatewayCamera))},
 		{"PATCH /api/v1/cameras/{id}/source", administrator, commitAs("camera.update", exchangeJSON(s.updateSource))},
 		{"GET /api/v1/gateways", administrator, serveJSON(s.listGateways)},

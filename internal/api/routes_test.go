@@ -42,7 +42,8 @@ func TestEveryRouteAcceptsTheQueryParametersThatItsHandlerReads(t *testing.T) {
 		if route.isRedirect || route.pattern == "POST "+downloadLinksPath || strings.Contains(route.pattern, "/pprof/") {
 			continue
 		}
-		names := source.listReadParameters(definitions[route.pattern], map[string]bool{})
+		// A selection of agents runs the camera list with a query of its own, which is from the request's body.
+		names := source.listReadParameters(definitions[route.pattern], map[string]bool{"fetchCameraList": true})
 		assert.Subset(t, route.parameters, names, route.pattern)
 		assert.Equal(t, len(route.parameters) > 0, len(names) > 0, "whether the handler of %s reads any parameter", route.pattern)
 	}

@@ -77,6 +77,7 @@ func (n *node) buildAPI() error {
 		Monitor:            n.health,
 		Talk:               n.buildTalk(auditLog),
 		Management:         n.management,
+		AgentSettings:      n.agentSettings,
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,

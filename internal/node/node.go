@@ -34,6 +34,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/shortage"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/talk"
@@ -81,6 +82,8 @@ type node struct {
 	management *management.Service
 	talk       *talk.Service
 	api        *api.Server
+
+	agentSettings *desired.Service
 }
 
 // Run serves until ctx ends, and then hands the node's cameras to other nodes before it returns. It
@@ -115,7 +118,7 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 	}
 	builders := []func() error{
 		n.buildEventLoop, n.buildMesh, n.buildIndex, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage,
-		n.buildOwnership, n.buildManagement, n.buildRecording, n.buildUpload, n.buildDirectory, n.buildAPI, n.buildRTSP, n.buildBalancing,
+		n.buildOwnership, n.buildManagement, n.buildRecording, n.buildUpload, n.buildSettings, n.buildDirectory, n.buildAPI, n.buildRTSP, n.buildBalancing,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

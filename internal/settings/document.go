@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.com/fieldcam/internal/config"
 )
@@ -34,6 +35,8 @@ type Value struct {
 type Document struct {
 	Revision Revision         `json:"revision"`
 	Values   map[string]Value `json:"values,omitempty"`
+	// MayInterrupt lets this revision interrupt video that someone watches.
+	MayInterrupt bool `json:"may_interrupt,omitempty"`
 }
 
 // Change is an edit of a Document. An empty one only raises the revision, which makes the agent try the document again.
@@ -41,7 +44,8 @@ type Change struct {
 	// Set has texts by the names of their settings.
 	Set map[string]string
 	// Reset names the settings that return to the vehicle's own values.
-	Reset []string
+	Reset        []string
+	MayInterrupt bool
 }
 
 // Validate returns an error, which holds no secret, for each name or text that no agent would accept.
@@ -57,9 +61,38 @@ func (c Change) Validate() (err error) {
 	return err
 }
 
+// String holds no secret.
+func (c Change) String() string {
+	var parts []string
+	for _, name := range Names {
+		if text, isSet := c.Set[name]; isSet {
+			parts = append(parts, name+" "+FormatValue(name, text))
+		} else if slices.Contains(c.Reset, name) {
+			parts = append(parts, name+" reset")
+		}
+	}
+	description := cmp.Or(strings.Join(parts, "; "), "no new value")
+	if c.MayInterrupt {
+		description += " (may interrupt watched video)"
+	}
+	return description
+}
+
+// FormatValues holds no secret.
+func (d Document) FormatValues() string {
+	if len(d.Values) == 0 {
+		return "the vehicle's own values"
+	}
+	change := Change{Set: map[string]string{}}
+	for name, value := range d.Values {
+		change.Set[name] = value.Text
+	}
+	return change.String()
+}
+
 // ApplyChange returns the next revision of d. change must be valid.
 func (d Document) ApplyChange(change Change, timeMs int64) (Document, error) {
-	next := Document{Revision{d.Revision.Number + 1, max(timeMs, d.Revision.TimeMs+1)}, map[string]Value{}}
+	next := Document{Revision{d.Revision.Number + 1, max(timeMs, d.Revision.TimeMs+1)}, map[string]Value{}, change.MayInterrupt}
 	maps.Copy(next.Values, d.Values)
 	for _, name := range change.Reset {
 		delete(next.Values, name)

@@ -12,7 +12,7 @@ import (
 )
 
 func buildDocument(timeMs int64, namesAndTexts ...string) Document {
-	document := Document{Revision{1, timeMs}, map[string]Value{}}
+	document := Document{Revision: Revision{1, timeMs}, Values: map[string]Value{}}
 	for index := 0; index < len(namesAndTexts); index += 2 {
 		document.Values[namesAndTexts[index]] = Value{namesAndTexts[index+1], timeMs}
 	}
@@ -136,7 +136,7 @@ func TestRevisionRisesAlthoughTheClockStepsBack(t *testing.T) {
 	first := buildDocument(100, "dscp", "10", "min_bitrate_kbps", "500")
 	next, err := first.ApplyChange(Change{Reset: []string{"dscp"}}, 50)
 	require.NoError(t, err)
-	assert.Equal(t, Document{Revision{2, 101}, map[string]Value{"min_bitrate_kbps": {"500", 100}}}, next)
+	assert.Equal(t, Document{Revision: Revision{2, 101}, Values: map[string]Value{"min_bitrate_kbps": {"500", 100}}}, next)
 	assert.Len(t, first.Values, 2)
 	_, err = next.ApplyChange(Change{Set: map[string]string{"max_bitrate_kbps": "400"}}, 200)
 	assert.EqualError(t, err, "min_bitrate_kbps 500 is above max_bitrate_kbps 400")
@@ -158,5 +158,16 @@ func FuzzRemoteValue(f *testing.F) {
 			}
 		}
 		require.NotContains(t, FormatValue(name, text), "@")
+	})
+}
+
+func FuzzParseReport(f *testing.F) {
+	f.Add(Report{Revision{1, 2}, Revision{3, 4}, StateUndone, strings.Repeat("é\x1b", 200)}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		report := ParseReport(data)
+		require.NotContains(t, report.Detail, "\x1b")
+		if len(report.Detail) <= maxDetailLength {
+			require.Equal(t, report, ParseReport(report.Encode()))
+		}
 	})
 }

@@ -1,5 +1,12 @@
 package settings
 
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"unicode"
+)
+
 // State says how far an agent has come with the latest Document of its camera.
 type State string
 
@@ -25,20 +32,55 @@ const (
 	StateAhead State = "ahead"
 )
 
-// States has every State.
+// States has every State. An encoded Report has an index into it, so new ones go last.
 var States = []State{StatePending, StateTrial, StateDeferred, StateApplied, StatePartial, StateUndone, StateRefused, StateAhead}
 
-// MaxDetailLength is the most bytes of Report.Detail.
-const MaxDetailLength = 250
+const (
+	// An encoded Report has the number (4 bytes) and time (8) of Applied and of Latest, the state (1), and the detail.
+	reportHeaderSize = 25
+	maxDetailLength  = 300
+)
 
 // Report is what an agent says about the documents of one camera. It holds no secret.
 type Report struct {
 	// Applied is the revision that has passed its trial.
-	Applied Revision `json:"applied,omitzero"`
+	Applied Revision
 	// Latest is the revision that State and Detail concern.
-	Latest Revision `json:"latest,omitzero"`
-	State  State    `json:"state,omitempty"`
-	Detail string   `json:"detail,omitempty"`
+	Latest Revision
+	State  State
+	Detail string
+}
+
+// Encode truncates a long Detail. It returns nil for a report with no State.
+func (r Report) Encode() (data []byte) {
+	if r.State == "" {
+		return nil
+	}
+	for _, revision := range []Revision{r.Applied, r.Latest} {
+		data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(data, revision.Number), uint64(revision.TimeMs))
+	}
+	data = append(data, byte(slices.Index(States, r.State)))
+	return append(data, r.Detail[:min(len(r.Detail), maxDetailLength)]...)
+}
+
+// ParseReport returns the zero Report for malformed data.
+func ParseReport(data []byte) Report {
+	if len(data) < reportHeaderSize || int(data[reportHeaderSize-1]) >= len(States) {
+		return Report{}
+	}
+	parseRevision := func(data []byte) Revision {
+		return Revision{binary.BigEndian.Uint32(data), int64(binary.BigEndian.Uint64(data[4:]))}
+	}
+	// The commands print the detail to a terminal.
+	detail := strings.Map(replaceControlCharacter, strings.ToValidUTF8(string(data[reportHeaderSize:]), ""))
+	return Report{parseRevision(data), parseRevision(data[12:]), States[data[reportHeaderSize-1]], detail}
+}
+
+func replaceControlCharacter(r rune) rune {
+	if unicode.IsControl(r) {
+		return ' '
+	}
+	return r
 }
 
 // GetState returns the state of the revision desired, or "" if the camera has never had a document.

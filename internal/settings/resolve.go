@@ -8,6 +8,9 @@ import (
 	"example.com/fieldcam/internal/config"
 )
 
+// ListMethod is the call that an agent answers with a JSON list of each Setting of a camera.
+const ListMethod = "settings.list"
+
 // Origin says why a setting has its value on a vehicle.
 type Origin string
 

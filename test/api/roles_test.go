@@ -137,6 +137,8 @@ var routeCases = []struct {
 	{"DELETE /api/v1/restore/unapplied-changes", "", administrator, 204, 403},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", `?confirm_deletion=true {"retention_s":86400}`, administrator, 204, 404},
+	{"GET /api/v1/cameras/{id}/settings", "", administrator, 200, 404},
+	{"POST /api/v1/agents/settings", ` {"cameras":[1],"set":{"max_bitrate_kbps":"2000"}}`, administrator, 200, 404},
 	{"PUT /api/v1/groups/{group}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
 	{"PUT /api/v1/cameras/{id}/upload", ` {"policy":"continuous"}`, administrator, 204, 404},
 	{"POST /api/v1/archive/compare", "", administrator, 400, 403},   // There is no archive.

@@ -124,28 +124,26 @@ func (r row) decode() settings.Document {
 	return decoded.Value
 }
 
-// ApplyChange gives each of cameras, which are distinct, a new revision with change. It returns how many of them, from the first on,
-// have one. An apierror.Invalid changes none, unless another request has changed the same cameras meanwhile.
-func (s *Service) ApplyChange(ctx context.Context, cameras []media.CameraID, change settings.Change) (changedCount int, err error) {
-	if err := change.Validate(); err != nil {
-		return 0, apierror.Errorf(apierror.Invalid, "%v", err)
-	}
+// ApplyChange gives each of cameras, which are distinct, a new revision with a valid change. After an error, it returns the revisions of
+// the first cameras, which have the change. There are none if change does not fit a camera, unless another request has intervened.
+func (s *Service) ApplyChange(ctx context.Context, cameras []media.CameraID, change settings.Change) (revisions []settings.Revision, err error) {
 	if err := s.config.Store.Sync(ctx); err != nil {
-		return 0, err
+		return nil, err
 	}
 	timeMs := s.config.Now().Time().UnixMilli()
 	for _, camera := range cameras {
 		if _, _, err := s.buildDocument(camera, change, timeMs); err != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 	for batch := range slices.Chunk(cameras, batchSize) {
-		if err := s.commitBatch(ctx, batch, change, timeMs); err != nil {
-			return changedCount, err
+		committed, err := s.commitBatch(ctx, batch, change, timeMs)
+		if err != nil {
+			return revisions, err
 		}
-		changedCount += len(batch)
+		revisions = append(revisions, committed...)
 	}
-	return changedCount, nil
+	return revisions, nil
 }
 
 // buildDocument also returns the store's revision of the document that it has changed.
@@ -158,23 +156,29 @@ func (s *Service) buildDocument(camera media.CameraID, change settings.Change, t
 	return document, current.entry.Revision, nil
 }
 
-func (s *Service) commitBatch(ctx context.Context, cameras []media.CameraID, change settings.Change, timeMs int64) error {
+func (s *Service) commitBatch(ctx context.Context, cameras []media.CameraID, change settings.Change, timeMs int64) ([]settings.Revision, error) {
 	for {
-		ops := make([]control.Op, len(cameras))
+		ops, revisions := make([]control.Op, len(cameras)), make([]settings.Revision, len(cameras))
 		for index, camera := range cameras {
 			document, revision, err := s.buildDocument(camera, change, timeMs)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			ops[index] = schema.PutOp(fmt.Sprint(camera), document).IfRevision(revision)
+			ops[index], revisions[index] = schema.PutOp(fmt.Sprint(camera), document).IfRevision(revision), document.Revision
 		}
 		if _, err := s.config.Store.Commit(ctx, ops...); !errors.Is(err, control.ErrConflict) {
-			return err
+			return revisions, err
 		}
 		if err := s.config.Store.Sync(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
+}
+
+// DescribeOp returns the audit text of a write of a document. It holds no secret.
+func DescribeOp(op control.Op) string {
+	document, _ := control.Codec[settings.Document]{Version: schema.Version}.Decode(op.Value) // commitBatch has encoded it.
+	return fmt.Sprintf("revision %d, with: %s", document.Revision.Number, document.FormatValues())
 }
 
 // NoteDeletion says that a camera has been deleted.

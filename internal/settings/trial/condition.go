@@ -33,8 +33,9 @@ type Health struct {
 	// WorkedAt is the latest evidence of each signal, or zero.
 	WorkedAt [SignalCount]media.Instant
 	// Errors say why a signal does not work, if that is known. They hold no secret.
-	Errors       [SignalCount]string
-	HasOpenAlert bool
+	Errors [SignalCount]string
+	// IsWatched says that the camera has a viewer or an open alert.
+	IsWatched bool
 }
 
 // condition is one signal of the camera with an index.
@@ -105,13 +106,14 @@ func haveDifferentLinks(a, b config.Vehicle) bool {
 	return !slices.Equal(a.Modems, b.Modems) || a.DSCP != b.DSCP
 }
 
-// interruptsAlert reports whether the change from previous to next would interrupt the working video of a camera with an open alert.
-func interruptsAlert(now media.Instant, previous, next config.Vehicle, health []Health) bool {
+// interruptsViewer reports whether the change from previous to next would interrupt working video that is watched.
+func interruptsViewer(now media.Instant, previous, next config.Vehicle, health []Health) bool {
 	for index, camera := range next.Cameras {
 		old := previous.Cameras[index]
 		isInterrupted := haveDifferentLinks(previous, next) || old.Source != camera.Source || old.LowSource != camera.LowSource ||
 			old.NoAudio != camera.NoAudio || old.SourceDelay != camera.SourceDelay
-		if isInterrupted && health[index].HasOpenAlert && (condition{index, SignalVideo}).isWorking(now, health) {
+		if isInterrupted && health[index].IsWatched && (condition{index, SignalConnection}).isWorking(now, health) &&
+			(condition{index, SignalVideo}).isWorking(now, health) {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@
 package trial
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/settings"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -73,10 +75,12 @@ type Manager struct {
 	// cameras has the index into records of each camera of local.
 	cameras []string
 	// current is local with the applied documents, and is in effect except during a trial.
-	current  settings.Resolution
-	pending  map[string]*pendingDocument
-	running  *runningTrial
-	loadedAt media.Instant
+	current settings.Resolution
+	pending map[string]*pendingDocument
+	running *runningTrial
+	// receivedRevisions has the latest argument of Receive for each camera.
+	receivedRevisions map[string]uint64
+	loadedAt          media.Instant
 	// failedLinks spares the other cameras of the vehicle the trial of the same modems, which would interrupt all of them again.
 	failedLinks struct {
 		vehicle config.Vehicle
@@ -94,7 +98,7 @@ type pendingDocument struct {
 
 // NewManager returns a manager with the records that an earlier run has saved. Call Load before its other methods.
 func NewManager(host Host, records Records, logger *slog.Logger) *Manager {
-	m := &Manager{host: host, logger: logger, records: Records{}, pending: map[string]*pendingDocument{}}
+	m := &Manager{host: host, logger: logger, records: Records{}, pending: map[string]*pendingDocument{}, receivedRevisions: map[string]uint64{}}
 	for camera, record := range records {
 		if attempt := &record.Attempt; attempt.State == settings.StateTrial {
 			attempt.State, attempt.Detail = getStateAfterFailure(attempt.Count), "the agent stopped during the trial"
@@ -129,6 +133,7 @@ func (m *Manager) Load(now media.Instant, local config.Vehicle, cameras []string
 		document.awaited = nil // Its index is of the previous cameras.
 		return !slices.Contains(cameras, camera)
 	})
+	maps.DeleteFunc(m.receivedRevisions, func(camera string, _ uint64) bool { return !slices.Contains(cameras, camera) })
 	return nil
 }
 
@@ -170,8 +175,14 @@ func (m *Manager) resolve(local config.Vehicle, documents []settings.Document) (
 	return resolution, m.host.CheckVehicle(resolution.Vehicle)
 }
 
-// Receive takes the cluster's document for camera. It ignores one that is older than another, as after a restore.
-func (m *Manager) Receive(camera string, document settings.Document) {
+// Receive takes the cluster's encoded document for camera, which is empty if revision is 0. It ignores one that is older than
+// another, as after a restore.
+func (m *Manager) Receive(camera string, revision uint64, data []byte) {
+	var document settings.Document
+	if m.receivedRevisions[camera] = revision; revision != 0 && json.Unmarshal(data, &document) != nil {
+		m.logger.Error("ignoring remote settings that cannot be decoded", "revision_time_ms", revision)
+		return
+	}
 	record, timeMs := m.records[camera], document.Revision.TimeMs
 	latestMs := record.Attempt.Revision.TimeMs
 	if !slices.Contains(m.cameras, camera) || timeMs <= record.Applied.Revision.TimeMs || timeMs < latestMs || timeMs == latestMs && record.Attempt.isFinal() {
@@ -216,8 +227,19 @@ func (m *Manager) GetReport(index int) settings.Report {
 	case report.Applied.TimeMs != 0:
 		report.State = settings.StateApplied
 	}
-	report.Detail = strings.ToValidUTF8(report.Detail[:min(len(report.Detail), settings.MaxDetailLength)], "")
 	return report
+}
+
+// GetTopicReport returns the encoded GetReport. Its revision makes the cluster send a document that this run needs, and no other.
+func (m *Manager) GetTopicReport(index int) wire.TopicReport {
+	record := m.records[m.cameras[index]]
+	revision, isReceived := m.receivedRevisions[m.cameras[index]]
+	if !isReceived {
+		if revision = uint64(record.Applied.Revision.TimeMs); record.Attempt.isFinal() {
+			revision = uint64(record.Attempt.Revision.TimeMs)
+		}
+	}
+	return wire.TopicReport{Revision: revision, Data: m.GetReport(index).Encode()}
 }
 
 // ListSettings returns the values that are in effect for the camera with an index.

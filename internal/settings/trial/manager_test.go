@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
@@ -76,8 +77,17 @@ func (a *fakeAgent) SaveRecords(records Records) error {
 func (a *fakeAgent) restart() {
 	a.Manager, a.health = NewManager(a, a.saved, slog.New(slog.NewTextHandler(&a.log, nil))), make([]Health, len(a.local.Cameras))
 	a.reload()
-	for name, document := range a.documents {
-		a.Receive(name, document)
+	a.offerDocuments()
+}
+
+// offerDocuments sends each document whose revision differs from that of the report, as the cluster does.
+func (a *fakeAgent) offerDocuments() {
+	for index, camera := range a.local.Cameras {
+		if document := a.documents[camera.Name]; a.GetTopicReport(index).Revision != uint64(document.Revision.TimeMs) {
+			data, err := json.Marshal(document)
+			require.NoError(a.t, err)
+			a.Receive(camera.Name, uint64(document.Revision.TimeMs), data)
+		}
 	}
 }
 
@@ -94,7 +104,7 @@ func (a *fakeAgent) setValue(camera, name, text string) {
 	document, err := a.documents[camera].ApplyChange(settings.Change{Set: map[string]string{name: text}}, int64(a.now))
 	require.NoError(a.t, err)
 	a.documents[camera] = document
-	a.Receive(camera, document)
+	a.offerDocuments()
 }
 
 // advanceTime returns for how long the first camera had no video.
@@ -121,7 +131,7 @@ func (a *fakeAgent) advanceTime(duration time.Duration) (outage time.Duration) {
 
 func (a *fakeAgent) requireReport(state settings.State, appliedNumber uint32, detail string) {
 	a.t.Helper()
-	report := a.GetReport(0)
+	report := settings.ParseReport(a.GetTopicReport(0).Data)
 	require.Equal(a.t, state, report.GetState(a.documents[a.local.Cameras[0].Name].Revision), report.Detail)
 	require.Equal(a.t, appliedNumber, report.Applied.Number)
 	require.Contains(a.t, report.Detail, detail)
@@ -240,17 +250,24 @@ func TestFailureOfOneCameraKeepsTheChangeOfAnother(t *testing.T) {
 	assert.Equal(t, []string{oldURL, newURL}, []string{a.vehicle.Cameras[0].Source, a.vehicle.Cameras[1].Source})
 }
 
-func TestOpenAlertDefersOnlyAChangeThatInterruptsVideo(t *testing.T) {
+func TestViewerDefersOnlyAChangeThatInterruptsVideo(t *testing.T) {
 	a := newFakeAgent(t, "front")
-	a.health[0].HasOpenAlert = true
+	a.health[0].IsWatched = true
 	a.setValue("front", "max_bitrate_kbps", "900")
 	a.advanceTime(time.Minute)
 	a.setValue("front", "source", newURL)
 	a.advanceTime(time.Minute)
-	a.requireReport(settings.StateDeferred, 1, "alert")
-	a.health[0].HasOpenAlert = false
+	a.requireReport(settings.StateDeferred, 1, "no viewer")
+	a.health[0].IsWatched = false
 	a.advanceTime(5 * time.Second)
 	a.requireReport(settings.StateApplied, 2, "")
+
+	a.health[0].IsWatched = true
+	a.documents["front"], _ = a.documents["front"].ApplyChange(settings.Change{Reset: []string{"source"}, MayInterrupt: true}, 0)
+	a.offerDocuments()
+	a.advanceTime(5 * time.Second)
+	a.requireReport(settings.StateApplied, 3, "")
+	assert.Equal(t, oldURL, a.vehicle.Cameras[0].Source)
 }
 
 func TestChangeThatCannotBeSavedIsNotInEffectUntilItCanBe(t *testing.T) {

@@ -41,8 +41,8 @@ func (m *Manager) startTrial(now media.Instant, index int, document *pendingDocu
 		_ = m.confirmDocument(now, index, document, resolution) // It defers the document if it fails.
 	case failed.attempt.Revision.TimeMs == document.Revision.TimeMs && haveDifferentLinks(previous, next) && !haveDifferentLinks(failed.vehicle, next):
 		m.rejectDocument(index, document, settings.StateUndone, failed.attempt.Detail)
-	case interruptsAlert(now, previous, next, health):
-		m.deferDocument(index, document, now, "the change would interrupt the video, and waits until the alert is acknowledged")
+	case !document.MayInterrupt && interruptsViewer(now, previous, next, health):
+		m.deferDocument(index, document, now, "the change interrupts the video, so it waits until the camera has no viewer and no open alert")
 	case now.Sub(m.loadedAt) < Timeout && len(working) < len(all): // The sources are still opening, so nothing shows yet what works.
 	default:
 		record.Attempt.Count, record.Attempt.State, record.Attempt.Detail = record.Attempt.Count+1, settings.StateTrial, ""
@@ -156,11 +156,5 @@ func (m *Manager) describeDocument(index int, document *pendingDocument) (attrib
 	if name := m.local.Cameras[index].Name; name != "" {
 		attributes = append(attributes, "name", name)
 	}
-	attributes = append(attributes, "revision", document.Revision.Number)
-	for _, name := range settings.Names {
-		if value, isSet := document.Values[name]; isSet {
-			attributes = append(attributes, name, settings.FormatValue(name, value.Text))
-		}
-	}
-	return attributes
+	return append(attributes, "revision", document.Revision.Number, "settings", document.FormatValues())
 }
