@@ -39,6 +39,8 @@ func (r *run) prepareAction(action plan.Action) func(context.Context) error {
 		return func(ctx context.Context) error { return r.runReplayEvent(ctx, action, replays) }
 	case scenario.FootageRequest:
 		return r.prepareFootageRequests(action)
+	case scenario.SettingsChange:
+		return r.prepareSettingsChange(action)
 	case scenario.KeyRevoke:
 		revocation := &history.Revocation{Requested: action.Start, Succeeded: media.Never}
 		for _, index := range action.Cameras {

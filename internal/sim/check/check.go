@@ -64,6 +64,7 @@ func Evaluate(h *history.History, countBound BoundFunc) *Totals {
 		cameraCheck.measureReconnects()
 		cameraCheck.checkFootageRequests()
 		cameraCheck.measureIdleRate()
+		cameraCheck.measureSettingsChanges()
 		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
 	}
 	c.checkNodes()

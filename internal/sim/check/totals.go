@@ -27,6 +27,7 @@ type Totals struct {
 	OwnerPictureAge, PositionAge report.Distribution
 	Alerts                       alertTotals
 	Upload                       uploadTotals
+	Settings                     settingsTotals
 	// Time is set by the caller of Evaluate.
 	Time report.TimeSamples
 	// These count the frames of all tracks, in the whole run.
@@ -59,6 +60,7 @@ func (t *Totals) Merge(other *Totals) {
 	t.PositionAge.Merge(&other.PositionAge)
 	t.Alerts.merge(&other.Alerts)
 	t.Upload.merge(&other.Upload)
+	t.Settings.merge(&other.Settings)
 	t.Time.Merge(&other.Time)
 	t.UplinkBytes += other.UplinkBytes
 	t.RecordedBytes += other.RecordedBytes
@@ -94,6 +96,7 @@ func (t *Totals) Summarize() *report.Report {
 	}
 	t.Alerts.summarize(r)
 	t.Upload.summarize(r)
+	t.Settings.summarize(r)
 	r.Time = t.Time.Summarize()
 	r.SummarizeCost(t.CameraCount)
 	return r

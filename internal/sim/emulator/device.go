@@ -50,13 +50,15 @@ type Device struct {
 	modems       []modem
 	agent        *core.Core // Nil between runs.
 	backlogAgent *core.Core // The earlier run, until the first run starts.
-	hasLiveGap   bool       // Since the last keyframe request.
+	settings     remoteSettings
+	hasLiveGap   bool // Since the last keyframe request.
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
 }
 
 func (v *vehicle) addDevice(config DeviceConfig, spoolMemory *blockPool) *Device {
 	device := &Device{vehicle: v, config: config, spool: newSpoolFS(spoolMemory)}
+	device.settings.device = device
 	for i, path := range v.paths {
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
 		device.modems = append(device.modems, modem{device: device, index: i, path: path, random: random})
@@ -118,12 +120,12 @@ func (d *Device) startAgent(modems []*bond.Modem) (err error) {
 	}
 	config := d.newAgentConfig(modems)
 	config.WallClock, config.Observer = origin.Add(start.Sub(0)+d.config.Plan.ClockOffset), d.config.Observer.Observer
-	config.Observer.OnLiveGap = func(media.Instant) { d.hasLiveGap = true }
+	config.Observer.OnLiveGap, config.Manager = func(media.Instant) { d.hasLiveGap = true }, &d.settings
 	if d.agent, err = core.New(start, config); err != nil {
 		return fmt.Errorf("start agent: %w", err)
 	}
 	d.config.Source.Restart(start)
-	return nil
+	return d.settings.startRun(start, config)
 }
 
 func (d *Device) captureFrames(now media.Instant) error {
@@ -133,6 +135,9 @@ func (d *Device) captureFrames(now media.Instant) error {
 		frame, err := d.agent.Capture(now, sample)
 		if err != nil {
 			return fmt.Errorf("capture a frame of %d bytes: %w", len(sample.Payload), err)
+		}
+		if sample.Track == media.TrackVideo {
+			d.settings.videoCapturedAt = now
 		}
 		if onCapture := d.config.Observer.OnCapture; onCapture != nil {
 			onCapture(frame, sample)

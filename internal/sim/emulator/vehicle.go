@@ -80,6 +80,7 @@ func (v *vehicle) advance(now media.Instant) error {
 		return nil
 	}
 	for _, d := range v.devices {
+		d.settings.pollTrial(now)
 		d.sendDatagrams(now)
 		d.controlEncoder(now)
 	}

@@ -56,6 +56,7 @@ type Camera struct {
 	Replays         []*Replay
 	FinalReplay     Replay
 	FootageRequests []*FootageRequest
+	SettingsChanges []*SettingsChange
 	Timelines       []*Timeline
 	// Holdings are recorded after the drain, and only if a timeline reported footage as unavailable or lost.
 	Holdings []Holding
@@ -166,6 +167,9 @@ type Replay struct {
 	// Error is empty unless the read failed.
 	Error string
 }
+
+// SettingsChange is one camera of a settings_change event. Applied is when the camera list first showed its revision as applied.
+type SettingsChange struct{ Requested, Applied media.Instant }
 
 // FootageRequest is one client of a footage_request event.
 type FootageRequest struct {

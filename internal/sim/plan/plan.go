@@ -87,7 +87,7 @@ func (p *Plan) addEvent(event scenario.Event, seed scenario.Seed) {
 		for _, index := range limitCount(candidates, event.Count) {
 			p.addAlert(p.Cameras[index], action.Start.Add(drawDuration(event.Within, random)))
 		}
-	case scenario.FootageRequest:
+	case scenario.FootageRequest, scenario.SettingsChange:
 		for _, index := range limitCount(candidates, event.Count) {
 			action.Cameras, action.NodeOrders = append(action.Cameras, index), append(action.NodeOrders, random.Perm(p.Scenario.Nodes))
 		}

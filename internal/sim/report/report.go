@@ -25,6 +25,7 @@ type Report struct {
 	Console     Console          `json:"console"`
 	Alerts      Alerts           `json:"alerts"`
 	Request     Request          `json:"request"`
+	Settings    Settings         `json:"settings"`
 	Sites       Sites            `json:"sites"`
 	Cost        Cost             `json:"cost"`
 	Time        Time             `json:"time"`
@@ -113,6 +114,12 @@ type Alerts struct {
 type Request struct {
 	CompleteMs *Percentiles `json:"complete_ms"`
 	BoundRatio *float64     `json:"bound_ratio"`
+}
+
+// Settings holds the figures of settings_change events.
+type Settings struct {
+	AppliedMs *Percentiles `json:"applied_ms"`
+	Unapplied int          `json:"unapplied"`
 }
 
 // Sites holds the cost in traffic between sites.

@@ -60,6 +60,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if r.Replay.Failed > 0 {
 		table.addRow("failed replays", "%d", r.Replay.Failed)
 	}
+	if table.addPercentileRow("setting applied", r.Settings.AppliedMs); r.Settings.Unapplied > 0 {
+		table.addRow("  not applied", "%d cameras", r.Settings.Unapplied)
+	}
 	table.addPercentileRow("footage request to replay", r.Request.CompleteMs)
 	if r.Request.BoundRatio != nil {
 		table.addRow("  median", "%.2f times what the links allow", *r.Request.BoundRatio)

@@ -31,6 +31,7 @@ const (
 	SiteLink       EventType = "site_link"
 	Alert          EventType = "alert"
 	FootageRequest EventType = "footage_request"
+	SettingsChange EventType = "settings_change"
 )
 
 // IsNodeFault reports whether events of type t act on a node, or on all nodes of a site.
@@ -67,6 +68,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	SiteLink:       {[]string{"sites", "duration_s"}, []string{"cut", "extra_delay_ms", "mbit_s"}},
 	Alert:          {nil, []string{"count", "group", "within_s"}},
 	FootageRequest: {[]string{"age_s", "length_s"}, []string{"count", "group"}},
+	SettingsChange: {[]string{"settings"}, []string{"count", "group", "interrupt"}},
 }
 
 // Event is one scheduled fault or burst of load. Its Type decides which fields apply.
@@ -103,6 +105,9 @@ type Event struct {
 	Sites []int   `json:"sites"`
 	IsCut bool    `json:"cut"`
 	Age   Seconds `json:"age_s"`
+	// Settings has the values of agents' settings by name.
+	Settings     map[string]string `json:"settings"`
+	MayInterrupt bool              `json:"interrupt"`
 }
 
 // UnmarshalJSON implements json.Unmarshaler. A field of another event type is an unknown field.

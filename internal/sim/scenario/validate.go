@@ -264,6 +264,9 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	if event.Type == Replay || event.Type == FootageRequest {
 		v.checkPositive(prefix+"length_s", float64(event.Length), maxSeconds)
 	}
+	for name := range event.Settings {
+		v.checkChoice("a name in "+prefix+"settings", name, "min_bitrate_kbps", "max_bitrate_kbps", "source_delay")
+	}
 	if event.Type == ArchiveOutage && s.Archive == nil {
 		v.addFault("%stype is %s, and the scenario has no archive", prefix, event.Type)
 	}
