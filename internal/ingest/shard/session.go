@@ -33,6 +33,7 @@ type session struct {
 	startedAt     media.Instant
 	hasSentPacket bool
 	nextNoticeAt  media.Instant
+	statusClock   statusClock
 	// loggedRefusals has a bit for each media.FrameRefusal that this session has logged.
 	loggedRefusals uint16
 	talkState
@@ -86,11 +87,11 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 	} else if wire.IsManagementMessage(message) {
 		s.handleManagementMessage(packet.Path, message)
 	} else if message != nil {
-		s.handleAgentStatus(message)
+		s.handleAgentStatus(d.arrivedAt, message)
 	}
 }
 
-func (s *session) handleAgentStatus(message []byte) {
+func (s *session) handleAgentStatus(arrivedAt media.Instant, message []byte) {
 	sh := s.camera.shard
 	status, err := wire.ParseAgentStatus(message)
 	if err != nil {
@@ -99,9 +100,10 @@ func (s *session) handleAgentStatus(message []byte) {
 	}
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
 	s.attachReport(&status)
-	s.camera.status.observeAgent(clusterTime, status)
+	reportedAt := clusterTime.Add(-s.statusClock.estimateAge(sh.now, arrivedAt, status.SentAt))
+	s.camera.status.observeAgent(reportedAt, status)
 	s.observeAgentEpoch(status.Epoch)
-	s.observeUpload(clusterTime, &status)
+	s.observeUpload(reportedAt, &status)
 	// An agent with nothing left to upload may be waiting for this answer before it exits, and an idle one repeats its status until it has it.
 	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isIdle && !s.isAgentBehind() && !s.isDirectiveOutdated() && !sh.lacksQuorum {
 		return
