@@ -101,7 +101,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 		}
 	} else if route.role != anonymous {
 		if c.principal, err = s.authenticateCall(c); err != nil {
-			return err
+			return s.qualifyLinkRefusal(err)
 		}
 		preauth.FindRequestConn(c.request).LiftLimits()
 		if err := c.requireRole(route.role); err != nil {

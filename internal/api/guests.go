@@ -32,6 +32,14 @@ func (s *Server) checkLinkConfirmation() {
 // canConfirmLinks passes over a single check without a quorum, which a stall of this node causes.
 func (s *Server) canConfirmLinks() bool { return s.checksWithoutQuorum.Load() < 2 }
 
+// qualifyLinkRefusal keeps a node that may lack a new link from refusing it for good.
+func (s *Server) qualifyLinkRefusal(err error) error {
+	if errors.Is(err, auth.ErrUnknownLink) && s.lacksQuorum() {
+		return errLinkUnconfirmed
+	}
+	return err
+}
+
 func (s *Server) openShareLink(c *call, request client.GuestSignIn) (client.GuestSession, error) {
 	if !s.canConfirmLinks() {
 		return client.GuestSession{}, errLinkUnconfirmed
@@ -50,7 +58,7 @@ func (s *Server) openShareLink(c *call, request client.GuestSignIn) (client.Gues
 		}
 	}
 	if err != nil {
-		return client.GuestSession{}, err
+		return client.GuestSession{}, s.qualifyLinkRefusal(err)
 	}
 	return s.describeGuestSession(session), nil
 }

@@ -34,9 +34,10 @@ const (
 var (
 	// ErrPasscodeRequired is the refusal of a link that is otherwise valid.
 	ErrPasscodeRequired = apierror.Errorf(apierror.Forbidden, "this link needs its passcode")
+	// ErrUnknownLink is also the refusal of a link that this node has not yet learned of.
+	ErrUnknownLink = apierror.Errorf(apierror.Unauthenticated, "this link is not valid")
 
 	errWrongPasscode = apierror.Errorf(apierror.Forbidden, "the passcode is wrong")
-	errUnknownLink   = apierror.Errorf(apierror.Unauthenticated, "this link is not valid")
 	errExpiredLink   = apierror.Errorf(apierror.Unauthenticated, "this link has expired")
 	// errSuspendedLink has another code, since the link may work again.
 	errSuspendedLink = apierror.Errorf(apierror.Conflict, "this link is suspended")
@@ -76,7 +77,7 @@ func (s *Service) GetShareState(link *ShareLink) (ShareState, Grant) {
 func (s *Service) resolveGuest(subject credential) (Principal, error) {
 	row, exists := s.shareLinks.Get(subject.Account)
 	if !exists || subtle.ConstantTimeCompare([]byte(row.Value.Digest), []byte(subject.Generation)) != 1 {
-		return Principal{}, errUnknownLink
+		return Principal{}, ErrUnknownLink
 	}
 	guest := Principal{Name: GuestNamePrefix + row.Name, Link: &row.Value}
 	state, creatorGrant := s.GetShareState(guest.Link)

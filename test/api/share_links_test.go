@@ -234,6 +234,9 @@ func TestCutOffNodeEndsTheStreamsOfShareLinks(t *testing.T) {
 	f.splitCluster(t, 2)
 	requireEnd(t, closed)
 	assert.Equal(t, http.StatusServiceUnavailable, f.sendRequest(t, secret, "GET /api/v1/guest-session").status)
+	// The page takes status 401 as final, and the other nodes may have created this link.
+	unknownSecret := regexp.MustCompile(`\.\w+\.`).ReplaceAllString(secret, ".aaaaaaaaaa.")
+	assert.Equal(t, http.StatusServiceUnavailable, f.sendRequest(t, unknownSecret, "GET /api/v1/guest-session").status)
 }
 
 func TestListedOriginsMayCallTheAPIAndEmbedOnlyTheSharePage(t *testing.T) {
