@@ -50,7 +50,9 @@ type Camera struct {
 	SourceError    string `json:"source_error,omitempty"`
 	LowSourceError string `json:"low_source_error,omitempty"`
 	// AudioError is why the recorded sound is wrong.
-	AudioError   string `json:"audio_error,omitempty"`
+	AudioError string `json:"audio_error,omitempty"`
+	// SpoolError is why the disk of the spool fails.
+	SpoolError   string `json:"spool_error,omitempty"`
 	AgentVersion string `json:"agent_version,omitempty"`
 	// Management is empty until the agent has reported.
 	Management Management `json:"management,omitempty"`

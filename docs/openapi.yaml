@@ -6,6 +6,42 @@ info:
 security:
   - bearer: []
 paths:
+  /api/v1/agents/reports:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/AgentSelection"
+        required: true
+      responses:
+        "200":
+          content:
+            application/zip: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Download the support reports and logs of the selected cameras' agents as a ZIP archive.
+      x-role: administrator
+  /api/v1/agents/rotate-keys:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/AgentSelection"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/KeyRotations"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Have the selected, connected agents replace their stream keys. Repeat it for the cameras whose outcome is not_started.
+      x-role: administrator
   /api/v1/agents/settings:
     post:
       requestBody:
@@ -315,6 +351,22 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Rename a camera or move it to another group.
+      x-role: administrator
+  /api/v1/cameras/{id}/agent-log:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.lines"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AgentLog"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Fetch the end of a connected agent's log, without secrets.
       x-role: administrator
   /api/v1/cameras/{id}/approve-device:
     post:
@@ -2084,6 +2136,12 @@ components:
       name: limit
       schema:
         type: integer
+    query.lines:
+      description: The number of lines from the end. Without it, all that the agent keeps.
+      in: query
+      name: lines
+      schema:
+        type: integer
     query.longitude:
       description: The center of the area in degrees east.
       in: query
@@ -2325,6 +2383,26 @@ components:
           type: array
       required:
         - cameras
+      type: object
+    AgentLog:
+      properties:
+        text:
+          type: string
+      required:
+        - text
+      type: object
+    AgentSelection:
+      properties:
+        all:
+          type: boolean
+        cameras:
+          items:
+            type: integer
+          type: array
+        filter:
+          additionalProperties:
+            type: string
+          type: object
       type: object
     Alarm:
       properties:
@@ -2626,6 +2704,8 @@ components:
           type: boolean
         source_error:
           type: string
+        spool_error:
+          type: string
         spool_full:
           type: boolean
         state:
@@ -2741,6 +2821,8 @@ components:
         source_delay_unknown:
           type: boolean
         source_error:
+          type: string
+        spool_error:
           type: string
         spool_full:
           type: boolean
@@ -3616,6 +3698,32 @@ components:
         - camera
         - name
         - reason
+      type: object
+    KeyRotation:
+      properties:
+        error:
+          type: string
+        id:
+          type: integer
+        name:
+          type: string
+        outcome:
+          type: string
+        pending:
+          type: boolean
+      required:
+        - id
+        - name
+        - outcome
+      type: object
+    KeyRotations:
+      properties:
+        results:
+          items:
+            $ref: "#/components/schemas/KeyRotation"
+          type: array
+      required:
+        - results
       type: object
     Layout:
       properties:

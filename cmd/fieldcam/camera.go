@@ -44,19 +44,23 @@ func init() {
 func newCameraListCommand() *cobra.Command {
 	var filter client.CameraFilter
 	command := newClientCommand("list", "List cameras", cobra.NoArgs, func(in invocation) error {
-		list, err := in.client.ListCameras(in.ctx, filter)
-		if err != nil {
-			return err
-		}
-		if list.Partial {
-			fmt.Fprintln(in.ErrOrStderr(), "Warning: the node reaches no index node, so it has only its own cameras' statuses.")
-		}
-		return in.printResult(list.Cameras, func(table textTable) { addCameraRows(table, list.Cameras...) })
+		return printCameraList(in, filter, addCameraRows)
 	})
 	addCameraFilterFlags(command, &filter)
 	addChoiceFlag(command, &filter.Sort, "sort", "sort by `field`", "name", "id", "last_contact", "backlog")
 	command.Flags().IntVar(&filter.Limit, "limit", 0, "list at most `count` cameras")
 	return command
+}
+
+func printCameraList(in invocation, filter client.CameraFilter, addRows func(textTable, ...client.Camera)) error {
+	list, err := in.client.ListCameras(in.ctx, filter)
+	if err != nil {
+		return err
+	}
+	if list.Partial {
+		fmt.Fprintln(in.ErrOrStderr(), "Warning: the node reaches no index node, so it has only its own cameras' statuses.")
+	}
+	return in.printResult(list.Cameras, func(table textTable) { addRows(table, list.Cameras...) })
 }
 
 func addCameraFilterFlags(command *cobra.Command, filter *client.CameraFilter) {
@@ -124,6 +128,7 @@ func formatCameraNotes(camera client.Camera) string {
 	addNote(camera.SourceError != "", "source: "+camera.SourceError)
 	addNote(camera.LowSourceError != "", "low-rate source: "+camera.LowSourceError)
 	addNote(camera.AudioError != "", "audio: "+camera.AudioError)
+	addNote(camera.SpoolError != "", "spool: "+camera.SpoolError)
 	return strings.Join(notes, ", ")
 }
 

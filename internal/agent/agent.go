@@ -41,7 +41,7 @@ type Config struct {
 }
 
 // Run streams until ctx ends, or until every source has ended and its frames are acknowledged.
-func Run(ctx context.Context, settings Config) error {
+func Run(ctx context.Context, settings Config) (err error) {
 	if err := validateVehicle(settings.Vehicle); err != nil {
 		return err
 	}
@@ -56,6 +56,8 @@ func Run(ctx context.Context, settings Config) error {
 		diskJobs: make(chan func(media.Instant)),
 		budget:   spool.NewBudget(0),
 	}
+	stopDiagnosis := loop.startDiagnosis()
+	defer func() { stopDiagnosis(err) }()
 	loop.config.Vehicle = config.Vehicle{}
 	runContext, cancel := context.WithCancel(ctx)
 	defer cancel()

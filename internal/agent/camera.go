@@ -41,6 +41,8 @@ type camera struct {
 	sources  map[media.Track]runningSource
 	sockets  map[string]*task
 	diskJobs sync.WaitGroup
+	// keyringMutex orders the reads and writes of the rotated keys. Its holder may wait for the event loop.
+	keyringMutex sync.Mutex
 
 	lastCaptured  media.Instant
 	nextCaptureAt [media.TrackCount]media.Instant
@@ -74,6 +76,7 @@ func (l *eventLoop) openCamera(settings config.Camera, key wire.StreamKey) (_ *c
 		return nil, errors.Join(err, c.spoolLock.Close())
 	}
 	c.restoreEpoch()
+	c.restoreKeyring()
 	return c, nil
 }
 
@@ -120,7 +123,8 @@ func (c *camera) buildCoreConfig() core.Config {
 				c.refusalCount = 0
 				c.logEpochFileError(c.epochFile.writeEpoch(session.Epoch))
 			},
-			OnRefusal: c.noteRefusal,
+			OnRefusal:       c.noteRefusal,
+			OnKeyringChange: c.noteKeyringChange,
 		},
 		SpeechOutput: &c.speech,
 		Manager:      c.getManager(),
@@ -131,6 +135,7 @@ func (c *camera) buildCoreConfig() core.Config {
 func (c *camera) noteRefusal(now media.Instant, _ error) {
 	if c.loop.onRefusal == nil {
 		c.refusalCount++
+		c.startKeyringTask(c.reloadKeyring)
 		return
 	}
 	// The host finds and logs the cause. A node has answered, and the next handshake is due within this time.

@@ -73,7 +73,7 @@ func (l *eventLoop) runInLoop(function func(media.Instant)) {
 }
 
 func (l *eventLoop) processEvents(ctx context.Context) error {
-	l.management.ctx = ctx
+	l.management.start(ctx)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	buffer := make([]byte, core.MaxDatagramSize)

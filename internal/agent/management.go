@@ -31,6 +31,14 @@ type management struct {
 	methods map[string]methodHandler
 	// ctx ends with the event loop.
 	ctx context.Context
+	// onStart, which may be nil, runs when the event loop starts.
+	onStart func()
+}
+
+func (m *management) start(ctx context.Context) {
+	if m.ctx = ctx; m.onStart != nil {
+		m.onStart()
+	}
 }
 
 // HandleTopic registers the handler of topic.

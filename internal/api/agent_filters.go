@@ -64,7 +64,7 @@ func readHasErrorFilter(c *call, name string) agentCondition {
 // matchAgentError takes a search text that is already folded.
 func matchAgentError(search string) agentCondition {
 	return func(_ *fleet.Camera, details *wire.AgentDetails) bool {
-		return details != nil && slices.ContainsFunc([]string{details.SourceError, details.LowSourceError, details.AudioError},
+		return details != nil && slices.ContainsFunc([]string{details.SourceError, details.LowSourceError, details.AudioError, details.SpoolError},
 			func(text string) bool { return text != "" && matchesSearch(search, text) })
 	}
 }

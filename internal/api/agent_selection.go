@@ -23,6 +23,8 @@ const (
 	cameraListPath = "/api/v1/cameras"
 	// maxObservedAgents is the number of named cameras above which one list is faster than a lookup of each.
 	maxObservedAgents = 16
+	// recentContactAge is how long an offline camera is still called, which takes some seconds to fail.
+	recentContactAge = time.Minute
 )
 
 var errGatewayCamera = apierror.Errorf(apierror.Conflict, "the camera streams through a gateway, and has no agent to manage")
@@ -42,6 +44,17 @@ func (a *selectedAgent) checkManageable() error {
 		return management.ErrRevoked
 	case a.Description.Management == client.ManagementUnsupported:
 		return management.ErrUnsupported
+	}
+	return nil
+}
+
+// checkReachable is checkManageable for a request that needs an answer now. A camera that has just disconnected may be in a takeover.
+func (a *selectedAgent) checkReachable(now media.Timestamp) error {
+	if err := a.checkManageable(); err != nil {
+		return err
+	}
+	if a.Description.State == client.CameraOffline && now.Sub(a.Description.LastContact) > recentContactAge {
+		return management.ErrOffline
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ var keysByAction = map[string]string{
 	bindLinkAction:       fleet.CameraKeyPrefix,
 	endLinkAction:        fleet.CameraKeyPrefix,
 	"camera.rotate":      record.KeyPrefix,
+	rotateAgentKeyAction: record.KeyPrefix,
 	"camera.revoke":      record.KeyPrefix,
 	"device.approve":     record.KeyPrefix,
 	"footage.approve":    record.KeyPrefix,

@@ -78,6 +78,10 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/gateway/reports", gatewayRole, exchangeJSON(s.reportGateway)},
 		{"POST /api/v1/gateway/claims", gatewayRole, exchangeJSON(s.claimCamera)},
 
+		{"GET /api/v1/cameras/{id}/agent-log", agentManager, serveJSON(s.fetchAgentLog, "lines")},
+		{"POST /api/v1/agents/reports", agentManager, s.serveSupportReports()},
+		{"POST /api/v1/agents/rotate-keys", agentManager, commitAs(rotateAgentKeyAction, exchangeJSON(s.rotateAgentKeys))},
+
 		{"GET /api/v1/share-links", supervisor, serveJSON(s.listShareLinks, "camera")},
 		{"POST /api/v1/share-links", supervisor, commitAs(createShareAction, exchangeJSON(s.createShareLink))},
 		{"DELETE /api/v1/share-links/{link}", supervisor, commitAs(revokeShareAction, serveJSON(s.revokeShareLink))},

@@ -147,7 +147,7 @@ func (d *Directory) DescribeCamera(camera *fleet.Camera, observed *Observation) 
 	}
 	if details := status.Agent.Details; details != nil {
 		description.AgentVersion, description.AudioError = details.Version, details.AudioError
-		description.SourceError, description.LowSourceError = details.SourceError, details.LowSourceError
+		description.SourceError, description.LowSourceError, description.SpoolError = details.SourceError, details.LowSourceError, details.SpoolError
 	}
 	description.Management = ClassifyManagement(camera, status.Agent.Details)
 	if status.Connected {

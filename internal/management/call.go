@@ -25,12 +25,12 @@ const (
 
 // The errors of a call to an agent that cannot be reached. None has the code apierror.Unavailable, since no other node would do better.
 var (
-	ErrOffline     = apierror.Errorf(apierror.Conflict, "the camera is not connected")
-	ErrSilent      = apierror.Errorf(apierror.Conflict, "the agent has sent no answer for %v; its links may be down, or full of live video", silenceTimeout)
-	ErrUnsupported = apierror.Errorf(apierror.Conflict, "the camera's agent is too old to be managed; upgrade it on the vehicle")
-	ErrUnapproved  = apierror.Errorf(apierror.Conflict, "the connected device is provisional, and cannot be managed until a supervisor approves it")
-	ErrRevoked     = apierror.Errorf(apierror.Conflict, "the camera's key is revoked")
-	ErrKeyChanged  = apierror.Errorf(apierror.Conflict, "the camera's key was replaced during the request")
+	ErrOffline       = apierror.Errorf(apierror.Conflict, "the camera is not connected")
+	ErrSilent        = apierror.Errorf(apierror.Conflict, "the agent has sent no answer for %v; its links may be down, or full of live video", silenceTimeout)
+	ErrUnsupported   = apierror.Errorf(apierror.Conflict, "the camera's agent is too old to be managed; upgrade it on the vehicle")
+	ErrUnapproved    = apierror.Errorf(apierror.Conflict, "the connected device is provisional, and cannot be managed until a supervisor approves it")
+	ErrRevoked       = apierror.Errorf(apierror.Conflict, "the camera's key is revoked")
+	ErrHolderChanged = apierror.Errorf(apierror.Conflict, "the camera's key or device was replaced during the request")
 )
 
 type call struct {
@@ -55,21 +55,22 @@ func (s *Service) queueChunk(camera media.CameraID, chunk wire.Chunk) {
 // Call runs method on the camera's enrolled agent, and returns its answer. The agent runs it once, or once more if it restarts
 // meanwhile. argument has at most wire.MaxArgumentSize bytes. An error that ctx has not caused is an *apierror.Error.
 func (s *Service) Call(ctx context.Context, camera media.CameraID, method string, argument []byte) ([]byte, error) {
-	current, exists := s.config.LookupRecord(camera)
-	if !exists {
-		return nil, ErrOffline
-	}
-	return s.callWithKey(ctx, camera, wire.Read{Name: method, Argument: argument, SessionKey: current.GetSessionKey()})
+	holder, _ := s.config.LookupRecord(camera)
+	return s.callHolder(ctx, holder, method, argument)
 }
 
-// callWithKey gets an answer only from an agent that holds request.SessionKey.
-func (s *Service) callWithKey(ctx context.Context, camera media.CameraID, request wire.Read) (answer []byte, err error) {
+// callHolder gets an answer only from the agent with the key and the enrolled spool of holder, which may be nil.
+func (s *Service) callHolder(ctx context.Context, holder *record.Record, method string, argument []byte) (answer []byte, err error) {
+	if holder == nil || holder.EnrolledSpool == 0 && !holder.Revoked {
+		return nil, ErrOffline
+	}
+	request := wire.Read{Name: method, Argument: argument, SessionKey: holder.GetSessionKey(), Spool: holder.EnrolledSpool}
 	if len(request.Name) > wire.MaxNameSize || len(request.Argument) > wire.MaxArgumentSize {
 		return nil, apierror.Errorf(apierror.TooLarge, "call %q: the name or the argument of %d bytes is too long", request.Name, len(request.Argument))
 	}
 	for err = transfer.ErrChanged; errors.Is(err, transfer.ErrChanged); {
 		request.ID = wire.ReadID(s.route.DrawRequestID())
-		answer, err = s.readAnswer(ctx, camera, request)
+		answer, err = s.readAnswer(ctx, holder.Camera, request)
 	}
 	result := "answered"
 	if err != nil {
@@ -124,7 +125,7 @@ func (s *Service) readAnswer(ctx context.Context, camera media.CameraID, request
 			progress.progressAt = now
 		}
 		current, _ := s.config.LookupRecord(camera)
-		if err := progress.checkState(now, current, request.SessionKey); err != nil {
+		if err := progress.checkState(now, current, &request); err != nil {
 			return nil, err
 		}
 		for read, isDue := reader.NextRead(now, callWindow); isDue; read, isDue = reader.NextRead(now, callWindow) {
@@ -142,14 +143,14 @@ type callProgress struct {
 }
 
 // checkState takes the camera's record, or nil.
-func (p *callProgress) checkState(now media.Instant, current *record.Record, key wire.PublicKey) error {
+func (p *callProgress) checkState(now media.Instant, current *record.Record, request *wire.Read) error {
 	switch {
 	case current == nil:
 		return ErrOffline
 	case current.Revoked:
 		return ErrRevoked
-	case current.GetSessionKey() != key:
-		return ErrKeyChanged
+	case current.GetSessionKey() != request.SessionKey || current.EnrolledSpool != request.Spool:
+		return ErrHolderChanged
 	case p.failure == wire.ReadUnsupported:
 		return ErrUnsupported
 	case p.failure == wire.ReadUnapproved:

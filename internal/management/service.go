@@ -33,7 +33,9 @@ type Config struct {
 	Mesh         cameraroute.Mesh
 	Agents       Agents
 	LookupRecord func(media.CameraID) (*record.Record, bool)
-	Registerer   prometheus.Registerer
+	// RenewKey is that of ownership.Service.
+	RenewKey   func(ctx context.Context, holder *record.Record, newKey wire.PublicKey) (isPending bool, err error)
+	Registerer prometheus.Registerer
 }
 
 // DesiredState supplies one topic for every camera.

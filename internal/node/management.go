@@ -7,7 +7,9 @@ import (
 )
 
 func (n *node) buildManagement() error {
-	n.management = management.New(management.Config{Mesh: n.mesh, Agents: n.ingest, LookupRecord: n.ownership.Lookup, Registerer: n.registry})
+	n.management = management.New(management.Config{
+		Mesh: n.mesh, Agents: n.ingest, LookupRecord: n.ownership.Lookup, RenewKey: n.ownership.RenewKey, Registerer: n.registry,
+	})
 	n.addComponent("agent management", n.management.Run)
 	return nil
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "example.com/fieldcam/internal/media"
+
 // A message of the management channel is one of these tags and a CBOR map.
 const (
 	readTag = alertAnswerTag + 1 + iota
@@ -36,8 +38,10 @@ type Read struct {
 	// Bit i of Mask asks for the chunk at Offset + i*ChunkSize.
 	Offset int64  `cbor:"4,keyasint,omitempty"`
 	Mask   uint16 `cbor:"5,keyasint"`
-	// SessionKey is set only between nodes. The owner passes the Read on only to a session with that key.
-	SessionKey PublicKey `cbor:"6,keyasint,omitzero"`
+	// SessionKey and Spool are set only between nodes. The owner passes the Read on only to a session with both, so that
+	// an owner with an outdated record cannot let a revoked or replaced device answer.
+	SessionKey PublicKey     `cbor:"6,keyasint,omitzero"`
+	Spool      media.SpoolID `cbor:"7,keyasint,omitempty"`
 }
 
 // ListOffsets returns the offsets that r asks for in an object of size bytes. If r.Offset is not below size, that is r.Offset
@@ -61,7 +65,7 @@ type ReadFailure uint8
 const (
 	// ReadFailed has its error text in Chunk.Data.
 	ReadFailed ReadFailure = iota + 1
-	// ReadOffline means that the owner has no session with Read.SessionKey.
+	// ReadOffline means that the owner has no session with Read.SessionKey and Read.Spool.
 	ReadOffline
 	// ReadUnsupported means that the agent has not set Hello.AcceptsManagement.
 	ReadUnsupported

@@ -96,6 +96,8 @@ type AgentDetails struct {
 	AudioError string `cbor:"7,keyasint,omitempty"`
 	// IsDelayUnknown says that nothing bounds the delay between the camera and this agent, which runs in a gateway.
 	IsDelayUnknown bool `cbor:"8,keyasint,omitempty"`
+	// SpoolError is why the disk of the spool fails.
+	SpoolError string `cbor:"12,keyasint,omitempty"`
 	// HasReport says that the agent sends a Report in this session.
 	HasReport bool `cbor:"9,keyasint,omitempty"`
 	// The owner sets IsManageable from Hello.AcceptsManagement, and Report to the session's latest one.
@@ -162,7 +164,7 @@ func (s AgentStatus) Encode() []byte {
 	data := encodeCBOR(s)
 	if len(data) > MaxStatusSize && s.Details != nil {
 		s.Details = new(*s.Details)
-		for _, text := range []*string{&s.Details.AudioError, &s.Details.LowSourceError, &s.Details.SourceError} {
+		for _, text := range []*string{&s.Details.SpoolError, &s.Details.AudioError, &s.Details.LowSourceError, &s.Details.SourceError} {
 			excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
 			*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
 			data = encodeCBOR(s)

@@ -114,6 +114,9 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/move", ` {"cameras":[1],"group":"patrol"}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
+	{"GET /api/v1/cameras/{id}/agent-log", "", administrator, 409, 404}, // No device has its new key.
+	{"POST /api/v1/agents/reports", ` {"cameras":[1]}`, administrator, 200, 404},
+	{"POST /api/v1/agents/rotate-keys", ` {"cameras":[1]}`, administrator, 200, 404},
 	{"POST /api/v1/gateway-cameras", ` {"name":"Pulled","url":"rtsp://192.0.2.1/"}`, administrator, 200, 403},
 	{"PATCH /api/v1/cameras/{id}/source", ` {"remove_position":true}`, administrator, 409, 404}, // It has its own agent.
 	{"GET /api/v1/gateways", "", administrator, 200, 200},

@@ -112,6 +112,8 @@ type Observer struct {
 	// OnRefusal reports that the cluster refused a handshake, as a RefusalError. The Core keeps its
 	// spool and retries.
 	OnRefusal func(now media.Instant, reason error)
+	// OnKeyringChange reports that a session has changed the result of Core.GetKeyring.
+	OnKeyringChange func()
 	// OnLiveGap reports that the sender found its own queue late or undecodable, and so asked for a keyframe.
 	OnLiveGap func(now media.Instant)
 }

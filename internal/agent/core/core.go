@@ -27,6 +27,7 @@ var ErrSampleSize = errors.New("payload size is out of range")
 type Core struct {
 	config Config
 	key    wire.StreamKey
+	keys   keyChoice
 	run    media.RunID
 	spool  *spool.Spool
 	sender *bond.Sender
@@ -87,6 +88,7 @@ func New(now media.Instant, config Config) (*Core, error) {
 		return nil, fmt.Errorf("draw identifiers: %w", err)
 	}
 	c := &Core{config: config, key: key, run: drawn.Run, now: now, onlineUntil: now, report: report{videoCapturedAt: now}}
+	c.keys.selected = key.Private
 	if err := c.openSpool(drawn.Spool); err != nil {
 		return nil, err
 	}

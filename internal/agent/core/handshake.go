@@ -67,6 +67,7 @@ type handshake struct {
 type pendingHello struct {
 	*wire.Initiator
 	firstSentAt media.Instant
+	key         wire.PrivateKey
 }
 
 type grant struct {
@@ -135,6 +136,7 @@ func (c *Core) advanceHandshake(now media.Instant) {
 		c.startHandshake(now)
 	}
 	if h.hellos != nil && now >= h.nextHelloAt {
+		c.alternateSilentKey(now)
 		interval := min(max(now.Sub(h.hellos[len(h.hellos)-1].firstSentAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval)
 		if c.sender.IsIdle() {
 			interval *= idleHelloFactor
@@ -166,15 +168,17 @@ func (c *Core) newHello(now media.Instant, token wire.Token) (pendingHello, erro
 		AcceptsSpeech:     true,
 		AcceptsManagement: c.config.Manager != nil,
 	}
-	initiator, err := wire.NewInitiator(c.key, h.sessionID, token, hello, c.config.Random)
-	return pendingHello{initiator, now}, err
+	key := c.key
+	key.Private = c.keys.selected
+	initiator, err := wire.NewInitiator(key, h.sessionID, token, hello, c.config.Random)
+	return pendingHello{initiator, now, key.Private}, err
 }
 
 func (c *Core) startHandshake(now media.Instant) {
 	h := &c.handshake
 	// The Hello that may already wait at the successor saves that node a second one.
 	hello := c.successor.hello
-	if !c.successor.hasCurrentHello(now) || hello.Token() != h.token {
+	if !c.successor.hasCurrentHello(now) || hello.Token() != h.token || hello.key != c.keys.selected {
 		var err error
 		if hello, err = c.newHello(now, h.token); err != nil {
 			c.postponeHandshake(now, err)
@@ -226,6 +230,9 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	switch {
 	case answersData:
 		h.token, h.isSpeculative = reset.Token, reset.Reason == wire.ResetOwnerLate
+		if !h.isSpeculative && h.getDeadline() == media.Never {
+			c.selectLikelyKey(now)
+		}
 		c.requestHandshake(now)
 	case !answersHello:
 		// The answer to a probe of the ended session shows only that its port works.
@@ -264,6 +271,9 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, i
 		welcome.Refusal = wire.RefusalUnsupportedVersion
 	}
 	switch {
+	case welcome.Refusal == wire.RefusalWrongKey && c.selectNextKey(now, hello.key):
+		h.scheduleHello(now, hello)
+		return
 	case welcome.Refusal != 0:
 		c.endSession()
 		c.onlineUntil = now
@@ -280,6 +290,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, i
 		h.scheduleHello(now, hello)
 		return
 	}
+	c.acceptKey(hello.key)
 	c.moveToSuccessor(now, hello.Token())
 	c.endSession()
 	c.onlineUntil = now.Add(offlineTimeout)

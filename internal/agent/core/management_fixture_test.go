@@ -86,7 +86,7 @@ func (m *managedFixture) getReport(topic wire.Topic) wire.TopicReport {
 
 // callAgent runs onProgress after each step, with the number of bytes so far. It gives up when the owner reports a failure.
 func (m *managedFixture) callAgent(method string, timeout time.Duration, onProgress func(size int)) (answer []byte, err error) {
-	m.caller = transfer.NewReader(m.now, wire.Read{ID: wire.ReadID(m.now), Name: method, SessionKey: m.owner.Key.Private.Public()}, math.MaxInt64)
+	m.caller = transfer.NewReader(m.now, wire.Read{ID: wire.ReadID(m.now), Name: method, SessionKey: m.owner.Key.Private.Public(), Spool: m.core.SpoolID()}, math.MaxInt64)
 	m.failure = 0
 	m.advanceUntil(timeout, func() (isComplete bool) {
 		answer, isComplete, err = m.caller.TakeData(m.now, answer)

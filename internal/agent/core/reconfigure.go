@@ -42,7 +42,7 @@ func (c *Core) Reconfigure(now media.Instant, config Config) error {
 		var change media.Frame
 		c.clock.stampFrame(now, &change)
 		c.spool.ChangeStreamKey(computeKeyID(key), &change)
-		c.clock.isContactSaved = false
+		c.clock.isContactSaved, c.keys = false, keyChoice{selected: key.Private}
 		// The former key may be revoked, and only backfill leaves out withheld frames.
 		c.sender.DiscardLiveFrames()
 	}

@@ -90,12 +90,12 @@ func TestUsageRestartsUnderANewIDWhenTheModemsAreReordered(t *testing.T) {
 	f := newFixture(t)
 	f.config.PathNames = []string{"wlan0", "wwan0"}
 	f.captureRun(false, 0)
-	before := f.core.buildDetails()
+	before := f.core.buildDetails(nil)
 	require.NotZero(t, before.Usage[0].SentBytes)
 	f.config.PathNames = []string{"wwan0", "wlan0"}
 	require.NoError(t, f.core.Reconfigure(f.now, f.config))
-	require.Zero(t, f.core.buildDetails().Usage[0].SentBytes)
-	require.NotEqual(t, before.Run, f.core.buildDetails().Run)
+	require.Zero(t, f.core.buildDetails(nil).Usage[0].SentBytes)
+	require.NotEqual(t, before.Run, f.core.buildDetails(nil).Run)
 }
 
 func TestRotationDoesNotWithholdTheBacklogOfAKeyThatAReloadInstalled(t *testing.T) {

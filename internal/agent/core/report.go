@@ -67,13 +67,17 @@ func (r *report) advanceStatusCount() bool {
 
 // SetSourceError tells the cluster what is wrong with the source of a video track or media.TrackAudio. Nil clears it.
 func (c *Core) SetSourceError(track media.Track, err error) {
-	target, text := &c.report.sourceErrors[track], ""
-	if err != nil {
-		text = strings.ToValidUTF8(err.Error(), "?")
-	}
-	if *target != text {
+	if target, text := &c.report.sourceErrors[track], describeError(err); *target != text {
 		*target, c.report.statusCount = text, 0
 	}
+}
+
+// describeError returns a text that CBOR can carry, or "" for nil.
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return strings.ToValidUTF8(err.Error(), "?")
 }
 
 // CountDiscardedFrame counts a frame of track that was too large for Capture as lost, if that track is recorded in full.
@@ -108,7 +112,7 @@ func (c *Core) buildFix() *wire.Fix {
 	return &wire.Fix{Time: c.clock.getClusterTime(position.Captured), Position: position.Payload}
 }
 
-func (c *Core) buildDetails() *wire.AgentDetails {
+func (c *Core) buildDetails(diskError error) *wire.AgentDetails {
 	usage := slices.Clone(c.report.usage[:len(c.paths)])
 	for i, modem := range c.config.Modems {
 		usage[i].Unmetered = modem.IsUnmetered()
@@ -118,6 +122,7 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 		SourceError:      c.report.sourceErrors[media.TrackVideo],
 		LowSourceError:   c.report.sourceErrors[media.TrackLowVideo],
 		AudioError:       c.report.sourceErrors[media.TrackAudio],
+		SpoolError:       describeError(diskError),
 		Run:              c.run + c.report.usageResetCount,
 		Usage:            usage,
 		OrphanedBacklogs: c.report.orphanedBacklogs,

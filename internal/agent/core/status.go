@@ -59,7 +59,7 @@ func (c *Core) Status(now media.Instant) Status {
 			BacklogUrgent:     uplink.IsBacklogUrgent,
 			SpoolFreeMiB:      c.estimateSpoolFreeMiB(backlog.PendingBytes),
 			Fix:               c.buildFix(),
-			Details:           c.buildDetails(),
+			Details:           c.buildDetails(backlog.DiskError),
 			Upload:            c.buildUploadStatus(uplink),
 			HasSourceEnded:    c.report.hasSourceEnded,
 		},

@@ -43,8 +43,10 @@ func (s *Shard) sendManagementMessage(current *session, m *talkMessage) {
 		failure = wire.ReadUnsupported
 	case current.grant.Provisional:
 		failure = wire.ReadUnapproved
+	case m.read != nil && m.read.Spool != current.hello.Spool:
+		failure = wire.ReadOffline
 	case m.read != nil:
-		m.read.SessionKey = wire.PublicKey{}
+		m.read.SessionKey, m.read.Spool = wire.PublicKey{}, 0
 		current.receiver.SendUrgentMessage(s.now, m.read.Encode(), s.plaintext[:0], current.sendPacket)
 	case current.management != nil:
 		m.chunk.SentMicros = time.Duration(s.now).Microseconds()

@@ -43,7 +43,7 @@ var Merge = schema.NewMergeFunc(func(m *control.Merge[Record]) {
 
 // hasLaterKeyThan prefers the key in use if neither was rotated. Rolled-back voters have then given one ID to two cameras.
 func (r *Record) hasLaterKeyThan(other *Record) bool {
-	return cmp.Or(cmp.Compare(r.RotatedAt, other.RotatedAt), cmp.Compare(r.KeyGeneration, other.KeyGeneration),
+	return cmp.Or(cmp.Compare(r.RotatedAt, other.RotatedAt), cmp.Compare(r.RenewedAt, other.RenewedAt), cmp.Compare(r.KeyGeneration, other.KeyGeneration),
 		cmp.Compare(min(r.EnrolledSpool, 1), min(other.EnrolledSpool, 1))) > 0
 }
 
@@ -86,7 +86,8 @@ func (r *Record) inheritRevocations(other *Record) {
 	for _, ended := range slices.Concat(other.Withheld, other.Approved) {
 		times = append(times, ended.Start)
 	}
-	if other.Revoked && other.PublicKey == r.PublicKey {
+	// A key that RenewKey has derived from the revoked one is the same device's.
+	if other.Revoked && (other.PublicKey == r.PublicKey || r.RotatedAt == other.RotatedAt && r.RenewedAt != other.RenewedAt) {
 		r.addRevocation(other.RevokedAt)
 	}
 	for _, at := range times {
@@ -110,8 +111,8 @@ func (r *Record) skipToEpoch(minEpoch media.Epoch) {
 // inheritSharedKeyEnd makes r account for the spools of other, which the merge may have dropped.
 func (r *Record) inheritSharedKeyEnd(other *Record) {
 	end := other.GetSharedKeyEnd()
-	if other.PublicKey != r.PublicKey && r.RotatedAt != 0 {
-		end = min(end, r.RotatedAt)
+	if replacedAt := max(r.RotatedAt, r.RenewedAt); other.PublicKey != r.PublicKey && replacedAt != 0 {
+		end = min(end, replacedAt)
 	}
 	switch {
 	case end <= r.GetSharedKeyEnd():

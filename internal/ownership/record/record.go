@@ -39,6 +39,8 @@ type Record struct {
 	RevokedAgainAt []media.Timestamp `json:"revoked_again_at,omitempty"`
 	// RotatedAt is the cluster time of the last RotateKey, or zero if it is unknown. It follows every earlier rotation and revocation.
 	RotatedAt media.Timestamp `json:"rotated_at,omitzero"`
+	// RenewedAt is the cluster time of the last RenewKey, or zero.
+	RenewedAt media.Timestamp `json:"renewed_at,omitzero"`
 	// Withheld lists the capture times between a revocation and the next key. Frames from these
 	// times stay on the camera until a supervisor approves them.
 	Withheld []media.TimeRange `json:"withheld,omitempty"`
