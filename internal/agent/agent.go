@@ -63,7 +63,7 @@ func Run(ctx context.Context, settings Config) (err error) {
 	defer cancel()
 	loop.remote = newRemoteSettings(runContext, loop)
 	var change *vehicleChange
-	err := loop.remote.loadVehicle(settings.Vehicle, func(vehicle config.Vehicle) (err error) {
+	err = loop.remote.loadVehicle(settings.Vehicle, func(vehicle config.Vehicle) (err error) {
 		change, err = loop.prepareChange(vehicle)
 		return err
 	})

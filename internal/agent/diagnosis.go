@@ -23,10 +23,12 @@ const logCloseTimeout = time.Second
 
 // supportReport is the answer of wire.MethodBuildReport.
 type supportReport struct {
-	Version   string           `json:"version"`
-	StartedAt time.Time        `json:"started_at"`
-	Status    control.Status   `json:"status"`
-	Device    diagnosis.Device `json:"device"`
+	Version   string         `json:"version"`
+	StartedAt time.Time      `json:"started_at"`
+	Status    control.Status `json:"status"`
+	// Settings are those in effect, without secrets.
+	Settings json.RawMessage  `json:"settings"`
+	Device   diagnosis.Device `json:"device"`
 }
 
 // startDiagnosis copies the log for the cluster, and registers the methods for diagnosis and keys. Call it before the logger is
@@ -79,6 +81,10 @@ func (c *camera) buildSupportReport(ctx context.Context, startedAt time.Time) ([
 		report.Status.Alerts, report.Status.Speaker = nil, "" // They name people, and the report may leave the agency.
 		return nil
 	}); err != nil {
+		return nil, err
+	}
+	var err error
+	if report.Settings, err = c.loop.remote.listSettings(ctx, c, nil); err != nil {
 		return nil, err
 	}
 	report.Device = diagnosis.DescribeDevice(c.spoolDirectory)

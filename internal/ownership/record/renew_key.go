@@ -13,7 +13,8 @@ var ErrHolderChanged = errors.New("the camera's key or device was replaced meanw
 
 // RenewKey returns the Edit that replaces currentKey, at cluster time now, by a key that the enrolled spool has made. That spool stays
 // enrolled, and all others lose their key. Unlike RotateKey it is the device's act: it ends no revocation, and leaves RotatedAt, so that
-// a revocation which a restore merges later still applies.
+// a revocation which a restore merges later still applies. It also leaves KeyGeneration, so that the members keep the
+// frames that live video continues from.
 func RenewKey(now media.Timestamp, currentKey wire.PublicKey, spool media.SpoolID, newKey wire.PublicKey) Edit {
 	return func(r *Record) (bool, error) {
 		switch {
@@ -25,7 +26,6 @@ func RenewKey(now media.Timestamp, currentKey wire.PublicKey, spool media.SpoolI
 			return false, fmt.Errorf("renew key of camera %d: %w", r.Camera, ErrHolderChanged)
 		}
 		r.PublicKey, r.RenewedAt = newKey, max(now, r.RenewedAt+1)
-		r.KeyGeneration++
 		r.SharedKeyRotatedAt = min(r.GetSharedKeyEnd(), r.RenewedAt)
 		r.ProvisionalSpools, r.HasReplacedSpool = nil, false
 		r.Renew()
