@@ -188,7 +188,7 @@ func (c *Client) RevokeCameras(ctx context.Context, cameras ...CameraID) error {
 		}
 		select {
 		case <-ctx.Done():
-			return errors.Join(lastError, ctx.Err())
+			return errors.Join(lastError, fmt.Errorf("the revocation is unconfirmed and may have taken effect; repeat it to find out: %w", ctx.Err()))
 		case <-time.After(revokeRetryInterval):
 		}
 	}

@@ -106,6 +106,8 @@ func TestRevokeReportsPendingCamerasWhenCanceled(t *testing.T) {
 		fmt.Fprint(w, `{"pending":[2]}`)
 	}).RevokeCameras(ctx, 1, 2)
 	require.ErrorContains(t, err, "cameras [2] is pending")
+	require.ErrorContains(t, err, "repeat it")
+	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestRevokeDoesNotRetryARefusal(t *testing.T) {
