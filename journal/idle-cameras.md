@@ -32,7 +32,8 @@ The kernel's counters on three modems, in kbit/s, over 120 s (`BenchmarkIdleRate
 | two losses within 2 s start no route search (3 runs) | 1.79-1.80 | 1.94-2.05 | 2.32-2.39 | 2.31-2.36 |
 
 A route search costs about 4 kB of lookups, and a single run often has none, so the first figures with loss were luck. TLS over IPv6 takes 2.9 kbit/s,
-but 3.5 in three of six runs. We have not found what adds those 9 kB.
+but 3.5 in three of six runs. A later capture of five such agents on a busy host (2.86 to 5.09 kbit/s) explained the rest. The one at 2.86 only exchanged heartbeats.
+In the other one that was read, the agent moved to another modem and opened a TLS connection to each further node, at about 3.5 kB each.
 
 On separate hosts a storm of moves raised the mean to 3.14. A handshake cost an agent with three modems 2.5 kB beyond its heartbeats.
 Sending the first Hellos only on the path of the Reset makes that 1.2 kB. That change was measured in the core's tests, not again on those hosts.
