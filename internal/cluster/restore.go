@@ -62,6 +62,16 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
+	copies, err := newCopies(Config{Node: node}, restored)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if options.BackupFile == "" {
+		state.Snapshot = copies.AdvanceState(state.Snapshot)
+		if restored, err = newStore(state, node, options.Logger); err != nil {
+			return time.Time{}, err
+		}
+	}
 	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
 	if options.IsDrill && local.Snapshot.Revision != 0 && !restore.IsQuarantined(local.Snapshot) {
 		return time.Time{}, errors.New("--drill needs a state_directory that no real node has used; run it on a spare host")
@@ -69,10 +79,6 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	client := rpc.NewClient(restored.credentials.NewClientTLS(), getSourceIP(node)) // Nodes of any lineage answer it.
 	defer client.CloseIdleConnections()
 	newest, err := findNewestRevision(ctx, client, state.Snapshot, local.Snapshot, options)
-	if err != nil {
-		return time.Time{}, err
-	}
-	copies, err := newCopies(Config{Node: node}, restored)
 	if err != nil {
 		return time.Time{}, err
 	}

@@ -220,7 +220,7 @@ func (c *Copies) mergeIfRestored(ctx context.Context, directory *copyDirectory) 
 	c.mergeMutex.Lock()
 	defer c.mergeMutex.Unlock()
 	for _, snapshot := range snapshots {
-		if snapshot.Revision>>control.LineageShift == own.Revision>>control.LineageShift && control.FindSeed(snapshot.Entries).Name == ownSeed.Name {
+		if isSameHistory(snapshot, own) {
 			// A node that starts from an old state_directory must not replace a newer copy.
 			directory.savedRevision.Store(max(directory.savedRevision.Load(), int64(snapshot.Revision)))
 			continue
