@@ -36,7 +36,9 @@ type State struct {
 	cutLinks    [][2]string
 	// crowdedNames are the nodes with mesh.Health.ReducesFeeds.
 	crowdedNames []string
-	shortages    []controller.Shortage
+	// reorderLimitedNames are the nodes with mesh.Health.LacksReorderMemory.
+	reorderLimitedNames []string
+	shortages           []controller.Shortage
 }
 
 // BuildReport returns this node's report of its subcluster, or nil if the cluster has no other.
@@ -120,6 +122,9 @@ func (m *Monitor) joinState(overview *directory.Overview, own subclusterReport, 
 		}
 		if peer.Reachable && peer.Health.ReducesFeeds || node.ID == self.ID && m.config.Health().ReducesFeeds {
 			state.crowdedNames = append(state.crowdedNames, node.Name)
+		}
+		if peer.Reachable && peer.Health.LacksReorderMemory || node.ID == self.ID && m.config.Health().LacksReorderMemory {
+			state.reorderLimitedNames = append(state.reorderLimitedNames, node.Name)
 		}
 	}
 	return state

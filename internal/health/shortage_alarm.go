@@ -38,6 +38,10 @@ func (m *Monitor) listShortageAlarms(state *State, role auth.Role) (alarms alarm
 		sentences = append(sentences, fmt.Sprintf("Viewers fill the outgoing bandwidth of %s. The largest audiences get reduced video, and new viewers may have to wait.",
 			formatNodeNames(state.crowdedNames, state.Nodes)))
 	}
+	if len(state.reorderLimitedNames) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Frames that wait for slow paths fill the reorder memory of %s, so unwatched cameras upload slowly. "+
+			"Raise memory_mib or ingest.reorder_budget_mib.", formatNodeNames(state.reorderLimitedNames, state.Nodes)))
+	}
 	alarms.add(len(sentences) > 0, client.AlarmShortage, "%s", strings.Join(sentences, " "))
 	return alarms
 }

@@ -39,3 +39,9 @@ func TestShortageAlarmNamesTheNodesThatReduceFeeds(t *testing.T) {
 	require.Len(t, alarms, 1)
 	require.Contains(t, alarms[0].Message, "Viewers fill the outgoing bandwidth of node1, node3.")
 }
+
+func TestShortageAlarmNamesTheNodesThatLackReorderMemory(t *testing.T) {
+	alarms := (&Monitor{}).listShortageAlarms(&State{reorderLimitedNames: []string{"node2"}}, auth.RoleViewer)
+	require.Len(t, alarms, 1)
+	require.Contains(t, alarms[0].Message, "fill the reorder memory of node2")
+}

@@ -172,17 +172,18 @@ func (n *node) handOver() {
 func (n *node) getHealth() mesh.Health {
 	disks := n.store.Health()
 	return mesh.Health{
-		DiskStalled:     disks.Stalled,
-		DiskTooSlow:     n.shortage.IsDiskTooSlow(),
-		DiskFull:        disks.Full,
-		StateDiskFailed: n.cluster.GetDiskError() != nil,
-		Overloaded:      n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
-		Stopping:        n.isStopping.Load(),
-		LacksQuorum:     !n.cluster.HasQuorum(),
-		Degraded:        n.mesh.IsDegraded(),
-		Stalling:        n.mesh.IsStalling(),
-		HasViewerQueue:  n.egress.HasViewerQueue(),
-		ReducesFeeds:    n.egress.IsReducingFeeds(),
+		DiskStalled:        disks.Stalled,
+		LacksReorderMemory: n.shortage.LacksReorderMemory(),
+		OverCapacity:       n.shortage.IsOverCapacity(),
+		DiskFull:           disks.Full,
+		StateDiskFailed:    n.cluster.GetDiskError() != nil,
+		Overloaded:         n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
+		Stopping:           n.isStopping.Load(),
+		LacksQuorum:        !n.cluster.HasQuorum(),
+		Degraded:           n.mesh.IsDegraded(),
+		Stalling:           n.mesh.IsStalling(),
+		HasViewerQueue:     n.egress.HasViewerQueue(),
+		ReducesFeeds:       n.egress.IsReducingFeeds(),
 	}
 }
 

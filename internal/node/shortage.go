@@ -13,6 +13,7 @@ func (n *node) buildShortage() error {
 		TakeCameras:          n.ingest.TakeObservations,
 		TakeFeeds:            n.hub.TakeObservations,
 		EstimateDiskCapacity: n.store.EstimateCapacity,
+		IsReorderBudgetShort: n.ingest.IsReorderBudgetShort,
 		SendNotice:           n.ingest.SendNotice,
 		Logger:               n.logger,
 		Registerer:           n.registry,

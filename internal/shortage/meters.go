@@ -13,6 +13,9 @@ const (
 	// lossSampleCount is the number of intervals over which loss is counted, and recentLossSampleCount that for which it is recent.
 	lossSampleCount       = 3
 	recentLossSampleCount = 10
+	// A dutyMeter averages over dutySampleCount samples. It is set from the share startDuty down to endDuty.
+	dutySampleCount    = 50
+	startDuty, endDuty = 0.3, 0.1
 )
 
 // rateMeter smooths the growth of a counter, in units per second.
@@ -26,6 +29,20 @@ func (m *rateMeter) observeCount(count int64, elapsed time.Duration) float64 {
 	m.rate += weight * (float64(count-m.count)/elapsed.Seconds() - m.rate)
 	m.count = count
 	return m.rate
+}
+
+// dutyMeter tells a condition that keeps returning from a brief one.
+type dutyMeter struct {
+	share float64
+	isSet bool
+}
+
+func (m *dutyMeter) observeSample(isTrue bool) bool {
+	if m.share -= m.share / dutySampleCount; isTrue {
+		m.share += 1.0 / dutySampleCount
+	}
+	m.isSet = m.share >= startDuty || m.isSet && m.share > endDuty
+	return m.isSet
 }
 
 // lossMeter finds the loss that the connections to all peers share.

@@ -37,6 +37,7 @@ type Config struct {
 	TakeCameras          func([]controller.Camera) (cameras []controller.Camera, pollInterval time.Duration)
 	TakeFeeds            func([]controller.Feed) []controller.Feed
 	EstimateDiskCapacity func() store.Capacity
+	IsReorderBudgetShort func() bool
 	SendNotice           func(media.CameraID, wire.Notice)
 	Logger               *slog.Logger
 	Registerer           prometheus.Registerer
@@ -50,17 +51,19 @@ type queuedMessage struct {
 
 // Service is one node's part in the control of shortages.
 type Service struct {
-	config         Config
-	self           controller.NodeID
-	limitedCameras prometheus.Gauge
-	isDiskTooSlow  atomic.Bool
-	shortages      atomic.Pointer[[]controller.Shortage]
+	config             Config
+	self               controller.NodeID
+	limitedCameras     prometheus.Gauge
+	lacksReorderMemory atomic.Bool
+	isOverCapacity     atomic.Bool
+	shortages          atomic.Pointer[[]controller.Shortage]
 
 	// Only Run touches these.
-	controller *controller.Controller
-	cameras    []controller.Camera
-	feeds      []controller.Feed
-	pauses     pauseFilter
+	controller      *controller.Controller
+	cameras         []controller.Camera
+	feeds           []controller.Feed
+	pauses          pauseFilter
+	reorderShortage dutyMeter
 
 	// hasUrgentMessages wakes Run.
 	hasUrgentMessages chan struct{}
@@ -98,8 +101,11 @@ func (s *Service) IsOverloaded() bool {
 	return slices.ContainsFunc(s.ListShortages(), func(shortage controller.Shortage) bool { return shortage.IsOnNode(s.self) })
 }
 
-// IsDiskTooSlow returns this node's mesh.Health.DiskTooSlow.
-func (s *Service) IsDiskTooSlow() bool { return s.isDiskTooSlow.Load() }
+// IsOverCapacity returns this node's mesh.Health.OverCapacity.
+func (s *Service) IsOverCapacity() bool { return s.isOverCapacity.Load() }
+
+// LacksReorderMemory returns this node's mesh.Health.LacksReorderMemory.
+func (s *Service) LacksReorderMemory() bool { return s.lacksReorderMemory.Load() }
 
 // ListBitrates returns the kbit/s that each streaming camera of this owner captures.
 func (s *Service) ListBitrates() map[media.CameraID]uint32 {
@@ -192,7 +198,8 @@ func (s *Service) updateLimits(dueAt media.Instant) {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}
 	s.sendMessages(effects, nodes, topology.PortDelay)
-	s.isDiskTooSlow.Store(s.controller.IsDiskTooSlow())
+	s.isOverCapacity.Store(s.controller.IsOverCapacity())
+	s.lacksReorderMemory.Store(s.reorderShortage.observeSample(s.config.IsReorderBudgetShort()))
 	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))
 	shortages := s.controller.ListShortages()
 	if previous := s.shortages.Swap(&shortages); len(*previous) != len(shortages) {

@@ -33,6 +33,7 @@ func TestLongPollIntervalAloneLimitsCameras(t *testing.T) {
 			TakeCameras:          func([]controller.Camera) ([]controller.Camera, time.Duration) { return cameras, pollInterval },
 			TakeFeeds:            func(feeds []controller.Feed) []controller.Feed { return feeds },
 			EstimateDiskCapacity: func() store.Capacity { return store.Capacity{} },
+			IsReorderBudgetShort: func() bool { return false },
 			SendNotice:           func(camera media.CameraID, notice wire.Notice) { limits[camera] = notice.RateLimit },
 			Logger:               slog.New(slog.DiscardHandler),
 		})
@@ -42,4 +43,18 @@ func TestLongPollIntervalAloneLimitsCameras(t *testing.T) {
 		assert.Len(t, limits, expectedLimitedCount, "poll interval %v", pollInterval)
 		assert.Equal(t, expectedLimitedCount > 0, service.IsOverloaded(), "poll interval %v", pollInterval)
 	}
+}
+
+func TestOnlyAShortageOfReorderMemoryThatKeepsReturningIsReported(t *testing.T) {
+	var meter dutyMeter
+	observePattern := func(duration time.Duration, period int) (isSet bool) {
+		for index := range int(duration / controller.Interval) {
+			isSet = meter.observeSample(index%period == 0)
+		}
+		return isSet
+	}
+	assert.False(t, observePattern(2*time.Second, 1))
+	assert.False(t, observePattern(time.Minute, 5))
+	assert.True(t, observePattern(10*time.Second, 2))
+	assert.False(t, observePattern(20*time.Second, 100))
 }

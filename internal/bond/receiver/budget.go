@@ -48,6 +48,9 @@ func (b *Budget) Peak() int64 { return b.peak.Load() }
 // Refusals returns the number of fragments refused for lack of memory. Senders resend them.
 func (b *Budget) Refusals() uint64 { return b.refusals.Load() }
 
+// WithholdsLiveCredit reports whether unwatched cameras have no credit for live frames.
+func (b *Budget) WithholdsLiveCredit() bool { return b.computeCredit(shareLiveCredit, b.Used()) == 0 }
+
 // computeCredit returns the size of the largest reservation that share admits with used bytes taken.
 func (b *Budget) computeCredit(share budgetShare, used int64) int {
 	available := b.limit*int64(share)/100 - used

@@ -27,12 +27,14 @@ type Health struct {
 	DiskStalled bool
 	// DiskFull is set while the node has no room for recordings.
 	DiskFull bool
-	// DiskTooSlow is set while the node's cameras lastingly capture more than its disks write.
-	DiskTooSlow bool `cbor:",omitempty"`
 	// StateDiskFailed is set while state_directory is full, stalled or failed. That does not affect recordings.
 	StateDiskFailed bool `cbor:",omitempty"`
 	// Overloaded is set while the node sheds ingest load.
 	Overloaded bool
+	// OverCapacity is set once that has lasted, while its cameras fall behind and most nodes have room.
+	OverCapacity bool `cbor:",omitempty"`
+	// LacksReorderMemory is set while the node's reorder budget lastingly holds unwatched cameras back.
+	LacksReorderMemory bool `cbor:",omitempty"`
 	// Stopping is set while the node hands over its cameras before it exits.
 	Stopping bool
 	// LacksQuorum is set while the node reaches no etcd member that has a leader.

@@ -109,6 +109,9 @@ func (g *Group) SelectShard(camera media.CameraID) *Shard {
 // IsOverloaded reports whether a shard has recently refused live video.
 func (g *Group) IsOverloaded(now media.Instant) bool { return int64(now) < g.overloadedUntil.Load() }
 
+// IsReorderBudgetShort reports whether the reorder budget holds unwatched cameras back at this moment.
+func (g *Group) IsReorderBudgetShort() bool { return g.reorderBudget.WithholdsLiveCredit() }
+
 // ApplyUpdate passes on a record or a seal. A shard applies it before any input that it receives later.
 func (g *Group) ApplyUpdate(update coordinator.Update) {
 	g.SelectShard(update.Camera).inbox.edit(func(in *input) { in.updates = append(in.updates, update) })

@@ -84,7 +84,7 @@ func (c *Coordinator) shouldCatchUpFirst(camera *cameraState, nextOwner *placeme
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
 func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
 	tokenCount, members := 1, c.listAliveNodes(camera.record.Configuration)
-	isSlow := func(node *placement.Node) bool { return node.DelaysVideo() || node.Health.DiskTooSlow }
+	isSlow := func(node *placement.Node) bool { return node.DelaysVideo() || node.Health.OverCapacity }
 	isLeaving := func(node *placement.Node) bool { return node.Penalty() > 0 && !node.IsOnlySlow() }
 	switch {
 	case !slices.ContainsFunc(members, isSlow):

@@ -29,7 +29,7 @@ func (n *Node) Penalty() int {
 		return penaltyDegraded
 	case n.Info.Draining:
 		return penaltyDraining
-	case n.Health.Stalling || n.Health.DiskTooSlow:
+	case n.Health.Stalling || n.Health.OverCapacity:
 		return penaltyStalling
 	default:
 		return 0
@@ -74,12 +74,12 @@ func (n *Node) getDomainPenalty(owner *Node) int {
 	return 0
 }
 
-// IsOnlySlow reports whether the node is degraded, stalls or has a slow disk, and has no other reason to give up its cameras.
+// IsOnlySlow reports whether the node is degraded, stalls or is over capacity, and has no other reason to give up its cameras.
 func (n *Node) IsOnlySlow() bool {
 	return (n.Penalty() == penaltyDegraded || n.Penalty() == penaltyStalling) && !n.Info.Draining
 }
 
-// DelaysVideo reports whether the node is slow in a way that viewers notice. They do not wait for a disk.
+// DelaysVideo reports whether the node is slow in a way that viewers notice. Limits on other cameras protect them from a lack of capacity.
 func (n *Node) DelaysVideo() bool { return n.Health.Degraded || n.Health.Stalling }
 
 func (n *Node) hasRoom() bool { return n.Load.HasRoom() && !n.Health.Overloaded }
@@ -133,7 +133,7 @@ func getUrgentPenalty(node *Node, urgency Urgency) int {
 // getMoveTime returns the time from which a role may move between two nodes, or media.Never. A node that is slow because it is
 // busy sheds nothing onto one that is as busy.
 func getMoveTime(from, to *Node, urgency Urgency) media.Instant {
-	if from.Health.DiskTooSlow && !from.DelaysVideo() {
+	if from.Health.OverCapacity && !from.DelaysVideo() {
 		urgency = min(urgency, UrgencyStreaming)
 	}
 	switch {

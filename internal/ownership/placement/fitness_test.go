@@ -14,7 +14,7 @@ import (
 func TestHandOverImprovesTheMembers(t *testing.T) {
 	type ids = [3]mesh.NodeID
 	stalling, degraded, stopping, fit := mesh.Health{Stalling: true}, mesh.Health{Degraded: true}, mesh.Health{Stopping: true}, mesh.Health{}
-	slowDisk := mesh.Health{DiskTooSlow: true}
+	slowDisk := mesh.Health{OverCapacity: true}
 	for name, test := range map[string]struct {
 		// domains has a letter for each node. The nodes beyond healths are fit.
 		domains           string

@@ -50,8 +50,8 @@ type planner struct {
 	// imbalances has an entry for each node of the previous plan, which was made at plannedAt.
 	imbalances map[mesh.NodeID]imbalance
 	plannedAt  media.Instant
-	// idleAt is when no node last had any traffic.
-	idleAt media.Instant
+	// trafficSince is the time of the plan after the last one that found no traffic.
+	trafficSince media.Instant
 }
 
 // imbalance is the history of one node's load.
@@ -70,7 +70,7 @@ func (n *Node) isBalanced(now media.Instant) bool {
 // rateNodes returns those of all that may give and take traffic, with their loads, and their mean traffic.
 func (p *planner) rateNodes(now media.Instant, all []*Node, getTraffic func(*Node) float64) (nodes []nodeLoad, meanTraffic float64) {
 	if !slices.ContainsFunc(all, func(node *Node) bool { return getTraffic(node) > 0 }) {
-		p.idleAt = now
+		p.trafficSince = now.Add(PlanInterval)
 	}
 	var meanCores, meanUtilization float64
 	for _, node := range all {
@@ -109,7 +109,7 @@ func (p *planner) updateBalancing(now media.Instant, nodes []nodeLoad, meanTraff
 	for _, node := range nodes {
 		state, exists := p.imbalances[node.Info.ID]
 		isInRange := node.load+slack >= minLoad && node.load-slack <= maxLoad
-		isNewcomer := node.getArrivalTime() > p.plannedAt && max(node.ChangedAt, node.fitSince) >= p.idleAt
+		isNewcomer := node.getArrivalTime() > p.plannedAt && max(node.ChangedAt, node.fitSince) >= p.trafficSince
 		if isNewcomer && !isInRange { // The time of a probation counts.
 			state.inRangeAt = max(node.ChangedAt, node.fitSince)
 		} else if isInRange || !exists {

@@ -271,18 +271,15 @@ func TestFirstCamerasOfANewClusterDoNotMove(t *testing.T) {
 	assert.Zero(t, m.moveCount)
 }
 
-func TestNodeWhoseDiskStalledStaysEmptyForAMinuteAndLongerAfterEachRelapse(t *testing.T) {
-	m := newLoadModel(4, 600, 0)
-	for _, probation := range []time.Duration{minDiskProbation, 2 * minDiskProbation} {
-		m.nodes[0].health.DiskStalled, m.nodes[0].cameras, m.moveCount = true, nil, 0
-		for _, node := range m.nodes[1:] {
-			node.cameras = slices.Repeat([]float64{1500}, 800)
-		}
-		m.runFor(3 * time.Second)
-		m.nodes[0].health.DiskStalled = false
-		m.runFor(probation)
-		assert.Zero(t, m.moveCount)
+func TestNodeThatGaveUpItsCamerasStaysEmptyForAMinute(t *testing.T) {
+	for _, health := range []mesh.Health{{DiskStalled: true}, {Degraded: true}, {OverCapacity: true}} {
+		m := newLoadModel(4, 800, 0)
+		m.nodes[0].health, m.nodes[0].cameras = health, nil
+		m.runFor(lastingDegradation + 2*time.Second)
+		m.nodes[0].health = mesh.Health{}
+		m.runFor(minSheddingProbation)
+		assert.Zero(t, m.moveCount, "%+v", health)
 		m.runFor(30 * time.Second)
-		assert.InEpsilon(t, 600, len(m.nodes[0].cameras), 0.15)
+		assert.InEpsilon(t, 600, len(m.nodes[0].cameras), 0.15, "%+v", health)
 	}
 }

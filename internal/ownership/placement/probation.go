@@ -18,20 +18,20 @@ const (
 	maxProbation = 10 * time.Minute
 	// maxRecoveryTime limits the probation for watched cameras, which would otherwise stay on a node that is slow now.
 	maxRecoveryTime = 16 * time.Second
-	// minDiskProbation is the least probation after a disk has stalled or was too slow. It is fast again as soon as it has no load.
-	minDiskProbation = time.Minute
+	// minSheddingProbation is the least probation of a node that has had to give up unwatched cameras. It is fast as soon as it has no load.
+	minSheddingProbation = time.Minute
 	// troubleMemory is the time after a probation in which new trouble is a relapse.
 	troubleMemory = 5 * time.Minute
 )
 
-// probation is a node's history of degradation, disk trouble and false suspicions. See journal/stalling-hosts.md.
+// probation is a node's history of degradation, lack of capacity and false suspicions. See journal/stalling-hosts.md.
 type probation struct {
 	// duration is zero for a node that has had no trouble.
 	duration time.Duration
 	// troubledAt is when the last trouble was observed, and relapsedAt when duration last changed.
 	troubledAt, relapsedAt media.Instant
-	// slowAt is when the node was last degraded or stalling, or zero.
-	slowAt media.Instant
+	// slowAt is when the node was last slow, and shedAt when that or a stalled disk last moved its unwatched cameras. Both can be zero.
+	slowAt, shedAt media.Instant
 	// degradedTime is valid at observedAt.
 	degradedTime time.Duration
 	observedAt   media.Instant
@@ -48,13 +48,13 @@ func (p *probation) recordTrouble(now media.Instant) {
 	p.troubledAt = now
 }
 
-func isSlow(health mesh.Health) bool { return health.Degraded || health.Stalling || health.DiskTooSlow }
-
-func hasDiskTrouble(health mesh.Health) bool { return health.DiskStalled || health.DiskTooSlow }
+func isSlow(health mesh.Health) bool {
+	return health.Degraded || health.Stalling || health.OverCapacity
+}
 
 // getSlowdown returns how many times more slowly than the clock degradedTime grows.
 func getSlowdown(health mesh.Health) time.Duration {
-	if health.Stalling && !health.DiskTooSlow {
+	if health.Stalling && !health.OverCapacity {
 		return lastingStalls / lastingDegradation
 	}
 	return 1
@@ -70,8 +70,8 @@ func (p *probation) observeHealth(now media.Instant, previous, next mesh.Health)
 	if p.observedAt = now; isSlow(next) && !isSlow(previous) || next.DiskStalled && !previous.DiskStalled {
 		p.recordTrouble(now)
 	}
-	if hasDiskTrouble(previous) || hasDiskTrouble(next) {
-		p.duration, p.troubledAt = max(p.duration, minDiskProbation), now
+	if previous.DiskStalled || isSlow(previous) && p.degradedTime >= lastingDegradation {
+		p.troubledAt, p.shedAt = now, now
 	}
 }
 
@@ -88,7 +88,11 @@ func (n *Node) TrustedAt() media.Instant {
 	if n.probation.duration == 0 {
 		return n.StableAt()
 	}
-	return max(n.StableAt(), n.probation.troubledAt.Add(n.probation.duration))
+	trustedAt := max(n.StableAt(), n.probation.troubledAt.Add(n.probation.duration))
+	if n.probation.shedAt != 0 {
+		trustedAt = max(trustedAt, n.probation.shedAt.Add(minSheddingProbation))
+	}
+	return trustedAt
 }
 
 // GetSheddingTime returns when a node that stays slow has been so for lastingDegradation, or lastingStalls.

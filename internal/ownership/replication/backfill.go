@@ -42,12 +42,19 @@ func (r *Replicator) submitBackfill(now media.Instant, s *stream, frame media.Fr
 		r.statistics.ShedBackfillFrames++
 		return ErrOverloaded
 	}
+	r.noteBackfill(now, s)
 	frame.RetainPayload()
 	s.backfill = append(s.backfill, unsyncedFrame{Frame: frame})
 	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.backfillBytes += getFrameBytes(&frame)
 	r.sendBackfill(now, s, s.backfill[len(s.backfill)-1:])
 	return nil
+}
+
+func (r *Replicator) noteBackfill(now media.Instant, s *stream) {
+	s.lastBackfillAt = now
+	r.startSweeping(s)
+	setStatusField(r, s, &s.IsActive, true)
 }
 
 // sendBackfill sends the storing follower those of frames that are unsent, or overdue at the other follower.

@@ -31,6 +31,7 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 	case typeLive:
 		r.acceptLive(now, s, m)
 	case typeBackfill:
+		r.noteBackfill(now, s)
 		r.sendMessage(s, s.record.Owner, &message{kind: typeBackfillAccepted, sequences: m.frame.Sequence.ToRange()})
 		r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, m.frame})
 	case typeProbe:

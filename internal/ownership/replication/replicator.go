@@ -99,7 +99,7 @@ func (r *Replicator) Tick(now media.Instant) {
 	})
 	for _, s := range r.sweptStreams {
 		if s.IsActive && now.Sub(s.lastFrameAt) > idleTimeout {
-			setStatusField(r, s, &s.IsActive, false)
+			setStatusField(r, s, &s.IsActive, s.lastBackfillAt != 0 && now.Sub(s.lastBackfillAt) <= idleTimeout)
 			r.releaseHistory(s)
 		}
 		if isSettleDue {

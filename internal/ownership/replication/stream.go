@@ -23,7 +23,8 @@ type stream struct {
 	departedReporter mesh.Member
 	// acceptedCount is the number of this epoch's live frames, of all series, that any follower (on the owner) or this one has accepted.
 	acceptedCount uint64
-	lastFrameAt   media.Instant
+	// lastFrameAt is the time of the last live frame.
+	lastFrameAt, lastBackfillAt media.Instant
 	// acceptedEpoch is the latest in which this process has accepted a frame as a follower. Later ones may never have started.
 	acceptedEpoch media.Epoch
 	// usualAge is that of the watched live frames at their arrival, or zero before the first.
@@ -39,7 +40,7 @@ type stream struct {
 type Status struct {
 	// Demand is the viewers' latest, even if that was in the preceding epoch.
 	Demand media.Demand
-	// IsActive is set while this member gets the camera's live frames.
+	// IsActive is set while this member gets the camera's frames. A camera with a rate limit may send only backfill.
 	IsActive bool
 	// IsSynchronized is set once a probe has been answered (owner) or received (follower), so that a follower
 	// knows where the live sequences continue.

@@ -41,6 +41,7 @@ func (c *Controller) updateScopes(now media.Instant) {
 	if hasCongestedNode {
 		everything.postponeGrowth(now)
 	}
+	c.updateDeficit(summaries)
 }
 
 // startLimits limits scope, or for a node the widest of wider whose paths are as late. One node sees a queue grow before

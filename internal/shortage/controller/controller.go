@@ -22,6 +22,7 @@ type Controller struct {
 	route                      routeFilter
 	disk                       diskRegulator
 	hasViewerQueue, isDelegate bool
+	deficitTime                time.Duration
 	outside                    outsideState
 	scopes                     map[Scope]*scopeState
 	cells                      *cells

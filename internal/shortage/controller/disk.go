@@ -9,9 +9,8 @@ const (
 	// its change in an update, for a throughput of zero. At maxBudgetScale the limits hold no camera back, and may end.
 	scaleGain                      = 0.1
 	minBudgetScale, maxBudgetScale = 0.5, 2.5
-	// A disk that has been busy for lastingDiskShortage is too slow if its cameras capture over sustainableShare of its capacity.
-	lastingDiskShortage = 5 * time.Second
-	sustainableShare    = 0.8
+	// A disk with limits has a deficit while its cameras capture over sustainableShare of its capacity.
+	sustainableShare = 0.8
 )
 
 // DiskCapacity is the store.Capacity of this node.
@@ -31,16 +30,13 @@ type diskBudget struct {
 type diskRegulator struct {
 	capacity DiskCapacity
 	// scale is zero while there are no limits.
-	scale     float64
-	busyTime  time.Duration
-	isTooSlow bool
+	scale      float64
+	busyTime   time.Duration
+	hasDeficit bool
 }
 
 // SetDiskCapacity applies to the following updates.
 func (c *Controller) SetDiskCapacity(capacity DiskCapacity) { c.disk.capacity = capacity }
-
-// IsDiskTooSlow reports whether this node's cameras lastingly capture more than its disks write.
-func (c *Controller) IsDiskTooSlow() bool { return c.disk.isTooSlow }
 
 // updateBudget takes the load of the previous interval.
 func (d *diskRegulator) updateBudget(l *load) diskBudget {
@@ -60,7 +56,7 @@ func (d *diskRegulator) updateBudget(l *load) diskBudget {
 			d.busyTime += Interval
 		}
 	}
-	d.isTooSlow = d.busyTime >= lastingDiskShortage && !isSustainable
+	d.hasDeficit = !isSustainable
 	return diskBudget{uint32(min(max(d.scale*admittedKbps, 1), 1<<31)), d.busyTime}
 }
 

@@ -83,7 +83,7 @@ func TestSaturatedDiskLimitsItsUnwatchedCamerasToItsCapacityUntilTheyHaveCaughtU
 			assert.Equal(t, Scope{Kind: KindDisk, Node: slowNode}, shortages[0].Scope)
 			assert.Greater(t, shortages[0].Duration, 10*time.Second)
 			assert.Equal(t, own.self == slowNode, shortages[0].IsOnNode(own.self))
-			assert.Equal(t, own.self == slowNode && share < 1, own.IsDiskTooSlow())
+			assert.Equal(t, own.self == slowNode && share < 1, own.IsOverCapacity())
 		}
 	}
 
