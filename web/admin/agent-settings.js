@@ -1,6 +1,6 @@
 import { createElement, showToast } from "../lib/dom.js";
 import { formatCount } from "../lib/format.js";
-import { requestJSON } from "../lib/request.js";
+import { requestFromOneNode, requestJSON } from "../lib/request.js";
 import { openBatchForm } from "./camera-batches.js";
 import { createBadge, createTable } from "./elements.js";
 import { createSelect } from "./forms.js";
@@ -22,7 +22,7 @@ const ORIGIN_LABELS = { vehicle: "from the vehicle", locked: "locked on the vehi
 /** The label of each setting, with an example of its value or the labels of its choices. */
 const FIELDS = /** @type {Record<string, [string, string | Record<string, string>]>} */ ({
   source: ["Source", "rtsp://user:password@host/main"],
-  low_source: ["Low-rate source", "A URL, or none"],
+  low_source: ["Low-rate source", "rtsp://host/sub, or none"],
   no_audio: ["Sound", { "": "", false: "Record sound", true: "No sound" }],
   source_delay: ["Source delay", "300ms"],
   min_bitrate_kbps: ["Lowest bitrate, kbit/s", "300"],
@@ -37,7 +37,7 @@ const FIELDS = /** @type {Record<string, [string, string | Record<string, string
 export function createSettingsStatus(status) {
   if (!status) return createElement("span", { className: "muted" }, "The vehicle's own");
   const [label, severity] = SETTINGS_STATES[status.state] ?? [status.state];
-  return createElement("div", { className: "row" }, createBadge(label, severity),
+  return createElement("div", { className: "row settings-status" }, createBadge(label, severity),
     createElement("small", { className: "muted" }, `Revision ${status.desired_revision} desired, ${status.applied_revision || "none"} applied`),
     status.detail && createElement("small", { className: severity === "danger" ? "error" : "muted" }, status.detail));
 }
@@ -51,12 +51,13 @@ function formatValue(name, value) {
 /** @param {string} name @param {Setting} [current] Absent for several cameras. */
 function createRow(name, current) {
   const [label, example] = FIELDS[name];
-  const input = typeof example === "string" ? createElement("input", { placeholder: example, spellcheck: false, autocapitalize: "none" }) : createSelect(example);
+  const input = typeof example === "string"
+    ? createElement("input", { placeholder: `e.g. ${example}`, spellcheck: false, autocapitalize: "none" })
+    : createSelect(example);
   const reset = createElement("input", { type: "checkbox", "aria-label": `Reset ${label}`, onchange: () => input.disabled = reset.checked || isLocked });
   const isLocked = current?.origin === "locked";
   input.ariaLabel = label;
   input.disabled = isLocked;
-  reset.hidden = current !== undefined && !current.desired;
   return { name, label, current, input, reset };
 }
 
@@ -67,7 +68,7 @@ function createRow(name, current) {
  */
 export async function openSettingsForm(cameras, onChange) {
   /** @type {CameraSettings | undefined} */
-  const shown = cameras.length === 1 ? await requestJSON("GET", `/cameras/${cameras[0].id}/settings`) : undefined;
+  const shown = cameras.length === 1 ? await requestFromOneNode(`/cameras/${cameras[0].id}/settings`) : undefined;
   const rows = Object.keys(FIELDS).map((name) => createRow(name, shown?.settings.find((setting) => setting.name === name)));
   const interrupt = createElement("input", { type: "checkbox" });
   let changedCount = 0;
@@ -89,12 +90,12 @@ export async function openSettingsForm(cameras, onChange) {
   const table = createTable(rows, "", {
     Setting: ({ label }) => label,
     ...shown && {
-      "In effect": ({ name, current }) => current?.origin && createElement("div", {}, createElement("div", {}, formatValue(name, current.effective)),
+      "In effect": ({ name, current }) => current?.origin && createElement("div", {}, formatValue(name, current.effective), " ",
         createElement("small", { className: "muted" }, ORIGIN_LABELS[current.origin])),
       Desired: ({ name, current }) => formatValue(name, current?.desired),
     },
     "New value": ({ input }) => input,
-    Reset: ({ reset }) => reset,
+    Reset: ({ reset, current }) => (!current || Boolean(current.desired)) && reset,
   });
   table.classList.add("settings-table");
   const title = `Settings of ${shown ? cameras[0].name : formatCount(cameras.length, "camera")}`;

@@ -1,5 +1,8 @@
+import { isConnected } from "../console/camera-state.js";
 import { createElement, showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
+import { openLogDialog, openReportForm } from "./agent-diagnosis.js";
+import { openKeyRotationForm } from "./agent-keys.js";
 import { createSettingsStatus, openSettingsForm } from "./agent-settings.js";
 import { createCameraList } from "./camera-list.js";
 import { CAMERA_COLUMNS } from "./cameras.js";
@@ -31,8 +34,13 @@ export function createAgentsPage() {
   const showError = (/** @type {unknown} */ error) => showToast(formatError(error));
   /** @param {Camera[]} cameras */
   const changeSettings = (cameras) => openSettingsForm(cameras, () => list.refresh()).catch(showError);
+  /** @param {Camera[]} cameras */
+  const rotateKeys = (cameras) => openKeyRotationForm(cameras, () => list.refresh());
   /** @param {Camera} camera */
   const createAgentActions = (camera) => !explainUnmanageable(camera) && createActions(
+    isConnected(camera) && createButton("Log", () => openLogDialog(camera)),
+    isConnected(camera) && createButton("Report", () => openReportForm([camera])),
+    isConnected(camera) && createButton("Rotate key", () => rotateKeys([camera])),
     createButton("Settings", () => changeSettings([camera])));
   const { Name, Group, State, Agent } = CAMERA_COLUMNS;
   const list = createCameraList({
@@ -48,10 +56,11 @@ export function createAgentsPage() {
         : createSettingsStatus(camera.settings)),
       "": createAgentActions,
     },
-    actions: { "Change settings": changeSettings },
+    actions: { "Support reports": openReportForm, "Rotate keys": rotateKeys, "Change settings": changeSettings },
+    isChanging: (camera) => camera.settings?.state === "trial" || (camera.settings?.state === "pending" && isConnected(camera)),
   });
   return [
-    createHeading("Agents", "Manage the vehicles' agents over their own connections.", createButton("Refresh", () => list.refresh())),
+    createHeading("Agents", "Read the logs of the vehicles' agents, rotate their keys and change their settings, over their own connections.", createButton("Refresh", () => list.refresh())),
     ...list.elements,
   ];
 }

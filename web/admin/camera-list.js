@@ -8,6 +8,8 @@ import { createField, createSelect } from "./forms.js";
 
 /** @typedef {import("./cameras.js").Camera} Camera */
 
+const REFRESH_INTERVAL_MS = 2000;
+
 /**
  * Returns a list of cameras with filters, pages and a selection. The URL keeps its filters.
  * @param {object} options
@@ -16,8 +18,9 @@ import { createField, createSelect } from "./forms.js";
  * @param {Record<string, (camera: Camera) => import("../lib/dom.js").Child>} options.columns They include Name.
  * @param {Record<string, (cameras: Camera[]) => void>} options.actions Those of the selection, by the text of their buttons.
  * @param {(isEmpty: boolean) => void} [options.onSelectionChange]
+ * @param {(camera: Camera) => boolean} [options.isChanging] The list refreshes itself while it shows such a camera.
  */
-export function createCameraList({ filters, parameters, columns, actions, onSelectionChange = () => {} }) {
+export function createCameraList({ filters, parameters, columns, actions, onSelectionChange = () => {}, isChanging = () => false }) {
   const search = createElement("input", { type: "search", placeholder: "Name, group or external ID" });
   const group = createSelect({ "": "All groups" });
   const filter = createSelect(filters);
@@ -40,6 +43,7 @@ export function createCameraList({ filters, parameters, columns, actions, onSele
     const { cameras, total_count: totalCount } = await requestList(`/cameras?${query}&${formatFilters()}`, "cameras", signal);
     signal.throwIfAborted();
     selection.startPage(totalCount);
+    if (cameras.some(isChanging)) setTimeout(() => !signal.aborted && list.element.isConnected && list.refresh(), REFRESH_INTERVAL_MS);
     const isFiltered = filter.value || listParameters().some(([name]) => name !== "sort");
     const emptyText = isFiltered ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
     return { table: createTable(cameras, emptyText, { ...columns, Name: createNameCell }), totalCount };

@@ -26,6 +26,7 @@ import { openCameraUploadForm } from "./upload-forms.js";
  * @property {string} [source_error]
  * @property {string} [low_source_error]
  * @property {string} [audio_error]
+ * @property {string} [spool_error]
  * @property {number} [rate_limit_kbps]
  * @property {boolean} [low_rate]
  * @property {string} [agent_version]
@@ -83,6 +84,7 @@ export const CAMERA_COLUMNS = {
       `Backlog left on the device of camera ${camera.backlog_orphaned_on}, which no longer has this camera's key.`),
     camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
     camera.audio_error && createElement("small", { className: "error" }, `Audio: ${camera.audio_error}`),
+    camera.spool_error && createElement("small", { className: "error" }, `Spool: ${camera.spool_error}`),
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: ({ gateway, agent_version: version }) => (gateway ? `${SOURCE_LABELS[gateway.kind]} ${gateway.holder ?? "a gateway"}` : version),
   "Last contact": (camera) => createTime(camera.last_contact),

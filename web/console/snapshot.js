@@ -1,11 +1,11 @@
-import { createElement, showToast } from "../lib/dom.js";
+import { showToast } from "../lib/dom.js";
+import { saveBlob } from "../lib/download.js";
 import { formatDateTime } from "../lib/format.js";
 import { sendRequest } from "../lib/request.js";
 
 const MIN_CAPTION_HEIGHT = 20;
 /** The caption's height as a share of the picture's width. */
 const CAPTION_HEIGHT_SHARE = 1 / 40;
-const URL_LIFETIME_MS = 60_000;
 
 /**
  * Saves the whole picture that player shows, at its own resolution, above a caption. The audit log has the file's digest before the user has the file.
@@ -22,9 +22,7 @@ export async function saveSnapshot({ id, name }, player) {
   const digest = new Uint8Array(await crypto.subtle.digest("SHA-256", await file.arrayBuffer()));
   const sha256 = Array.from(digest, (byte) => byte.toString(16).padStart(2, "0")).join("");
   await sendRequest("POST", `/cameras/${id}/snapshots`, { time, sha256 }, undefined, { isIdempotent: true });
-  const href = URL.createObjectURL(file);
-  createElement("a", { href, download: `${name} ${time.replace(/[-:]/g, "")}.png` }).click();
-  setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MS);
+  saveBlob(file, `${name} ${time.replace(/[-:]/g, "")}.png`);
   showToast(`Saved a snapshot of ${name}${picture.isLowRate ? " in low quality; enlarge the feed for a better one" : ""}. It is recorded in the audit log.`);
 }
 

@@ -2,6 +2,18 @@ import { createElement } from "./dom.js";
 import { sendQueuedRequest } from "./queued-request.js";
 import { API_PREFIX } from "./request.js";
 
+const URL_LIFETIME_MS = 60_000;
+
+/**
+ * @param {Blob} blob
+ * @param {string} fileName
+ */
+export function saveBlob(blob, fileName) {
+  const href = URL.createObjectURL(blob);
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), URL_LIFETIME_MS);
+}
+
 /**
  * Passes an API resource to the browser's download manager, which streams it to disk and shows progress.
  * The link is to the first node that can serve it.

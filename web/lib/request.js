@@ -218,6 +218,17 @@ export async function requestJSON(method, path, body, signal) {
 }
 
 /**
+ * Reads what a node fetches from an agent. That may be slow, and a race of nodes would repeat it over the vehicle's modems.
+ * @param {string} path
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<any>}
+ */
+export async function requestFromOneNode(path, signal) {
+  await selectNode(signal);
+  return (await sendRequest("GET", path, undefined, signal, { isIdempotent: false })).json();
+}
+
+/**
  * Returns the entries of a list, each with the revision of the state that it shows, for requestChange.
  * @param {string} path
  * @param {string} field The name of the answer's array.
