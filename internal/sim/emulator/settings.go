@@ -1,12 +1,14 @@
 package emulator
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/settings"
 	"example.com/fieldcam/internal/settings/trial"
 	"example.com/fieldcam/internal/wire"
 )
@@ -53,8 +55,12 @@ func (r *remoteSettings) HandleDesiredState(now media.Instant, topic wire.Topic,
 	r.nextPollAt = now
 }
 
-func (r *remoteSettings) HandleCall(now media.Instant, id wire.ReadID, _ string, _ []byte) {
-	r.device.agent.AnswerCall(now, id, nil, errors.New("a simulated agent answers no call"))
+func (r *remoteSettings) HandleCall(now media.Instant, id wire.ReadID, method string, _ []byte) {
+	answer, err := json.Marshal(r.manager.ListSettings(0))
+	if method != settings.ListMethod {
+		answer, err = nil, errors.New("a simulated agent has no log, support report or key file")
+	}
+	r.device.agent.AnswerCall(now, id, answer, err)
 }
 
 // pollTrial adds nothing to the vehicle's deadline, since frames and statuses cause polls.
