@@ -54,14 +54,20 @@ func (m *laggingMirror) Sync(context.Context) error {
 	return nil
 }
 
-func TestNodeThatLacksTheReleaseOfAHoldCallsNoDeletedFootageLost(t *testing.T) {
-	t.Parallel()
-	stream := storetest.NewStream(1)
+// startClusterWithLaggingNode returns three nodes that delete only on request, and the mirror of the last.
+func startClusterWithLaggingNode(t *testing.T) (*testCluster, *laggingMirror) {
 	c := startCluster(t, 3, Config{GetBacklog: reportBacklogNow(), RetentionInterval: time.Hour})
 	mirror := &laggingMirror{Store: c.control}
 	c.stopNode(2)
 	c.nodes[2].mirror = mirror
 	c.restartNode(2, c.nodes[2].storeConfig.FS)
+	return c, mirror
+}
+
+func TestNodeThatLacksTheReleaseOfAHoldCallsNoDeletedFootageLost(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	c, mirror := startClusterWithLaggingNode(t)
 	c.storeFrames(stream.Frames(0, 90), 0, 1)
 	held := stream.Times(0, 90)
 	hold, err := c.nodes[0].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
@@ -80,4 +86,17 @@ func TestNodeThatLacksTheReleaseOfAHoldCallsNoDeletedFootageLost(t *testing.T) {
 	require.Equal(t, []footage.State{footage.StateUnavailable}, c.listStates(2, inside))
 	mirror.setState(true, false)
 	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(2, inside))
+}
+
+func TestHoldReportsWhatAConcurrentRuleHasDeleted(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	c, mirror := startClusterWithLaggingNode(t)
+	c.storeFrames(stream.Frames(0, 90), 0, 1)
+	mirror.setState(true, false)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
+	held := stream.Times(0, 90)
+	hold, err := c.nodes[2].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+	require.NoError(t, err)
+	require.Equal(t, held.End, hold.FindExpiryEnd(1), "another node may have deleted all of it before the hold's commit")
 }

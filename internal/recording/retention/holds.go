@@ -175,11 +175,21 @@ func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
 	if err := s.validateHold(hold); err != nil {
 		return Hold{}, fmt.Errorf("add hold: %w", err)
 	}
-	s.setIntactTimes(ctx, &hold)
-	if _, err := s.config.Control.Commit(ctx, HoldSchema.PutOp(hold.ID, hold), LastHoldSchema.PutOp("", hold.ID)); err != nil {
-		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
+	for {
+		// Each change of a rule and each release writes the checkpoint, and would outdate the intact times.
+		checkpoint, _ := s.clock.checkpoints.Get("")
+		s.setIntactTimes(ctx, &hold)
+		_, err := s.config.Control.Commit(ctx,
+			HoldSchema.PutOp(hold.ID, hold), LastHoldSchema.PutOp("", hold.ID), control.Check(checkpointSchema.Key(""), checkpoint.Revision))
+		if err == nil {
+			return hold, nil
+		} else if errors.Is(err, control.ErrConflict) {
+			err = s.config.Control.Sync(ctx)
+		}
+		if err != nil {
+			return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
+		}
 	}
-	return hold, nil
 }
 
 func (s *Service) validateHold(hold Hold) error {
