@@ -19,6 +19,7 @@ import (
 func (s *Service) fetchCoverage(ctx context.Context, query driver.CoverageQuery) (*coverage, error) {
 	camera, locator := query.Camera, s.NewFootageLocator()
 	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}, Evidence: footage.Evidence{IsComplete: true, IsExhaustive: true}, hasAllNodes: true}
+	c.GatheredAt = s.GetClusterTime()
 	c.Registration, _ = s.config.FindCamera(camera)
 	c.Held, c.AwaitsRebuild = s.ListKeptTimes(camera), locator.AwaitsRebuild(c.Registration)
 	parts, errs := s.endpoints.coverage.CallAll(ctx, locator.ListSubclusters(camera), camera)

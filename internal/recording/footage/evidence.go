@@ -7,6 +7,8 @@ import (
 
 // Evidence is all that is known about the footage of one camera at one moment. The state of each time follows from it alone.
 type Evidence struct {
+	// GatheredAt is that moment, or zero if it is long after all footage.
+	GatheredAt media.Timestamp
 	// Readable holds the frames that a node or the archive can read.
 	Readable store.SpanSet
 	// Missing holds frames that are known to have been stored and cannot be read now.

@@ -37,7 +37,7 @@ func TestGapStates(t *testing.T) {
 	} {
 		test.evidence.Readable = footagetest.CollectSpans(stream.Frames(0, 20), test.after)
 		savedEnd := stream.Time(19) + 1
-		if test.after[0].Sequence == afterHole[0].Sequence {
+		if test.after[0].Sequence == afterHole[0].Sequence || len(test.evidence.Backlog.Pending) > 0 {
 			savedEnd = stream.Time(18) + 1 // The position at index 19 may have overtaken a missing picture.
 		}
 		require.Equal(t, []Interval{

@@ -1,0 +1,58 @@
+package footage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/footage/footagetest"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func requireState(t *testing.T, expected State, timeline []Interval, at media.Timestamp) {
+	t.Helper()
+	for _, interval := range timeline {
+		if interval.Contains(at) {
+			require.Equal(t, expected, interval.State, "%v in %v", at, timeline)
+			return
+		}
+	}
+	require.Failf(t, "no interval has the time", "%v in %v", at, timeline)
+}
+
+func TestPictureThatAPositionHasOvertakenIsNotUploaded(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 20)
+	require.Equal(t, media.TrackPosition, frames[19].Track)
+	pending := stream.Times(19, 35)
+	for name, evidence := range map[string]Evidence{
+		"live edge":      {GatheredAt: pending.End},
+		"offline camera": {GatheredAt: pending.End.Add(time.Hour), Backlog: Backlog{ReportedAt: pending.End.Add(time.Minute), Pending: []media.TimeRange{pending}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, lead := range []time.Duration{storetest.FrameInterval / 2, 8 * storetest.FrameInterval} {
+				frames[19].CaptureTime = pending.Start.Add(lead)
+				evidence.IsComplete, evidence.IsExhaustive, evidence.Readable = true, true, footagetest.CollectSpans(frames)
+				timeline := evidence.BuildTimeline(stream.Times(10, 35))
+				requireState(t, StateSaved, timeline, stream.Time(18))
+				requireState(t, StateNotUploaded, timeline, pending.Start)
+			}
+		})
+	}
+}
+
+func TestDeletedFirstPictureOfAnIncarnationIsExpired(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	next := stream
+	next.Incarnation, next.Start = stream.Incarnation+1, stream.Time(9)
+	later := next.Frames(0, 15)
+	// The span that remains after a cut reaches to the deleted picture.
+	readable := footagetest.CollectSpans(stream.Frames(0, 9), later).Remove(store.NewSpan(&later[0]))
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: readable, DeletedBefore: later[0].CaptureTime + 1}
+	requireState(t, StateExpired, evidence.BuildTimeline(stream.Times(0, 20)), later[0].CaptureTime)
+}
