@@ -6,7 +6,7 @@
 no function of the data plane had [anything left](cost-at-the-limit.md) to give. An idle tick was the next idea on the list. It was the wrong one: the event loop's sleep does not enter the scheduler, and other loops' timers do.
 
 An execution trace of 3 s shows which goroutine runs first on each processor that leaves its idle state. One node of `county` at 0.4 of its size had 766 such starts a second. 421 of them found nothing to run, because each thread that
-finds work wakes another. The scheduler and its monitor took 286 millicores on the eight nodes, so a wake-up that finds work costs roughly 90 µs. Most of that work took under 5 µs.
+finds work wakes another. The scheduler and its monitor took 286 millicores on the eight nodes, so a wake-up that finds work costs roughly 90 µs.
 
 ## Changes
 
@@ -29,7 +29,7 @@ Together, that node had 536 starts a second instead of 766. The scheduler of the
 | failover peak p99, ms | 586, 705, 562 | 668, 578, 595 |
 | alert delay p99, ms | 947, 886, 953 | 921, 938, 895 |
 
-The ranges touch, and the medians differ by more than the profiles explain, which is about 4%. Three nodes gain little: all are index nodes, and each has two peers.
+The ranges touch, and the medians differ by more than the profiles explain, which is about 4%. The first run was also the first use of that machine's memory, which may have raised it. Three nodes gain little: all are index nodes, and each has two peers.
 
 ## What was not built
 
