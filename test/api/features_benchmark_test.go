@@ -23,7 +23,7 @@ const (
 )
 
 // BenchmarkFeatures times the routes and commands of gateways, callers, upload policies, share links, webhooks, layouts, external
-// IDs, selections and restores, by the number of registered cameras. One camera streams. Run it with -benchtime 5x or less,
+// IDs, agents' management, selections and restores, by the number of registered cameras. One camera streams. Run it with -benchtime 5x or less,
 // because each deletion removes what the same iteration of an earlier line has added.
 func BenchmarkFeatures(b *testing.B) {
 	for _, cameraCount := range []int{10, 100_000} {
@@ -148,6 +148,14 @@ func listFeatureCalls() []string {
 
 		"GET /api/v1/cameras?external_id=CAD-7", "GET /api/v1/cameras?limit=50&search=cad-7", "GET /api/v1/cameras?limit=50&group=district-2",
 		"camera set-external-id unit-2 NEW-INDEX", "event alert external:CAD-7 help-INDEX", "camera import fleet.csv --dry-run",
+
+		"GET /api/v1/cameras/1/agent-log", "GET /api/v1/cameras/1/settings", "GET /api/v1/cameras?limit=50&has_error=true",
+		`POST /api/v1/agents/reports {"cameras":[1]}`, `POST /api/v1/agents/reports {"filter":{"state":"live"}}`,
+		`POST /api/v1/agents/settings {"cameras":[1],"set":{"max_bitrate_kbps":"100INDEX"}}`,
+		`POST /api/v1/agents/settings {"all":true,"set":{"max_bitrate_kbps":"200INDEX"}}`, "GET /api/v1/cameras?limit=50&settings=pending",
+		`POST /api/v1/agents/rotate-keys {"all":true}`,
+		"fleet list --management supported", "fleet logs 214", "fleet report --state live -o INDEX.zip", "fleet rotate-keys 214",
+		"fleet settings set 214 --max-bitrate-kbps 300INDEX", "fleet settings show 214", "fleet settings list --settings undone,refused",
 
 		"GET /api/v1/restore", "cluster changes",
 		`POST /api/v1/cameras/move {"group":"moved-INDEX","cameras":[BATCH]}`, `POST /api/v1/cameras/reissue-keys {"cameras":[BATCH]}`,

@@ -1,4 +1,4 @@
-// Times the console's pages and dialogs for gateways, callers, uploads, share links, webhooks, layouts and selections, by the number of registered cameras.
+// Times the console's pages and dialogs for agents, gateways, callers, uploads, share links, webhooks, layouts and selections, by the number of registered cameras.
 import { signInWithLink } from "./harness/browser.js";
 import { Gateways } from "./harness/gateways.js";
 import { installProbes } from "./harness/timing.js";
@@ -7,7 +7,7 @@ import { createNavigation, growFleet, timeSteps } from "./view-benchmarks.js";
 const CAMERA_COUNTS = [10, 100_000];
 /** The fleet has one share link and one footage request per CAMERAS_PER_RECORD cameras. */
 const CAMERAS_PER_RECORD = 100;
-const ADMIN_PAGES = ["gateways", "sharing", "uploads", "webhooks"];
+const ADMIN_PAGES = ["agents", "gateways", "sharing", "uploads", "webhooks"];
 
 async function addRecords(cluster, cameraCount) {
   const [start, end, expiry] = [-60_000, 0, 3_600_000].map((offsetMs) => new Date(Date.now() + offsetMs));
