@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/agent/keyring"
 	"example.com/fieldcam/internal/agent/speech"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
@@ -51,7 +52,8 @@ type Device struct {
 	agent        *core.Core // Nil between runs.
 	backlogAgent *core.Core // The earlier run, until the first run starts.
 	settings     remoteSettings
-	hasLiveGap   bool // Since the last keyframe request.
+	keyring      keyring.Ring // It outlasts a run.
+	hasLiveGap   bool         // Since the last keyframe request.
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
 }
@@ -124,6 +126,7 @@ func (d *Device) startAgent(modems []*bond.Modem) (err error) {
 	if d.agent, err = core.New(start, config); err != nil {
 		return fmt.Errorf("start agent: %w", err)
 	}
+	d.agent.SetKeyring(d.keyring)
 	d.config.Source.Restart(start)
 	return d.settings.startRun(start, config)
 }

@@ -58,7 +58,7 @@ func (r *remoteSettings) HandleDesiredState(now media.Instant, topic wire.Topic,
 func (r *remoteSettings) HandleCall(now media.Instant, id wire.ReadID, method string, _ []byte) {
 	answer, err := json.Marshal(r.manager.ListSettings(0))
 	if method != settings.ListMethod {
-		answer, err = nil, errors.New("a simulated agent has no log, support report or key file")
+		answer, err = r.device.answerCall(now, method)
 	}
 	r.device.agent.AnswerCall(now, id, answer, err)
 }
