@@ -160,8 +160,8 @@ func (a *reportArchive) addFile(name string, content []byte) {
 func (a *reportArchive) addReport(result supportReport) {
 	directory := fmt.Sprintf("%d-%s", result.agent.ID, unsafeNamePattern.ReplaceAllString(result.agent.Name, "_"))
 	description := result.agent.Description
-	description.Position, description.Caller = nil, nil  // The archive may leave the agency.
-	text, _ := json.MarshalIndent(description, "", "  ") // The camera list encodes the same.
+	description.Position, description.Gateway, description.Caller = nil, nil, nil // The archive may leave the agency.
+	text, _ := json.MarshalIndent(description, "", "  ")                          // The camera list encodes the same.
 	a.addFile(directory+"/camera.json", append(text, '\n'))
 	if result.report != nil {
 		a.addFile(directory+"/report.json", result.report)

@@ -111,7 +111,7 @@ func pushOrCount[T any](queue chan<- T, item T, droppedCount prometheus.Counter)
 	}
 }
 
-// HandleAgentMessage is a shard.Outputs.HandleTalkMessage.
+// HandleAgentMessage is a shard.Outputs.HandleAgentMessage.
 func (s *Service) HandleAgentMessage(camera media.CameraID, message []byte) {
 	if receipt, isReceipt := wire.ParseSpeechReceipt(message); isReceipt {
 		s.route.SendReply(uint64(receipt.Talk), camera, message)

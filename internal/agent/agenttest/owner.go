@@ -45,8 +45,8 @@ type Owner struct {
 	DesiredRevisions [wire.TopicCount]uint64
 	// OnFrame receives every frame that the owner stores.
 	OnFrame func(now media.Instant, delivery media.Delivery)
-	// OnTalkMessage, if set, receives the agent's messages of talk-back and management.
-	OnTalkMessage func(camera media.CameraID, message []byte)
+	// OnAgentMessage, if set, receives the agent's messages of talk-back and management.
+	OnAgentMessage func(camera media.CameraID, message []byte)
 	// Status is the latest that the owner has had.
 	Status shard.CameraStatus
 
@@ -148,10 +148,10 @@ func (o *Owner) Poll(now media.Instant, send func(source uint32, datagram []byte
 func (o *Owner) pollNode(n *node, send func(source uint32, datagram []byte)) (hasInput bool) {
 	n.published = nil
 	n.ApplyEffects(n.Poll(o.now), &shard.Outputs{
-		Fanout:            n,
-		HandleReport:      o.handleReport,
-		HandleTalkMessage: o.OnTalkMessage,
-		SendDatagram:      func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
+		Fanout:             n,
+		HandleReport:       o.handleReport,
+		HandleAgentMessage: o.OnAgentMessage,
+		SendDatagram:       func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
 		SendMessage: func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
 			if o.IsMeshDown {
 				return true

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -33,10 +34,10 @@ func (f *fixture) commitKey(key wire.PublicKey) {
 	})
 }
 
-func (f *fixture) waitForNewSession(timeout time.Duration) time.Duration {
+func (f *fixture) waitForNewSession(timeout time.Duration) {
 	f.t.Helper()
 	count := len(f.sessions)
-	return f.advanceUntil(timeout, func() bool { return len(f.sessions) > count })
+	f.advanceUntil(timeout, func() bool { return len(f.sessions) > count })
 }
 
 func (f *fixture) rotateOverTheAir() wire.PublicKey {
@@ -155,7 +156,7 @@ func TestRotatedAgentReportsItsRevocation(t *testing.T) {
 	}
 
 	f.owner.RotateKey()
-	f.advanceUntil(20*time.Second, func() bool { return f.refusals[len(f.refusals)-1] == RefusalError{wire.RefusalWrongKey} })
+	f.advanceUntil(20*time.Second, func() bool { return errors.Is(f.refusals[len(f.refusals)-1], RefusalError{wire.RefusalWrongKey}) })
 	f.config.Key = f.owner.Key.Encode()
 	require.NoError(t, f.core.Reconfigure(f.now, f.config))
 	f.waitForNewSession(2 * time.Second)

@@ -34,7 +34,7 @@ type managedFixture struct {
 
 func addManagement(f *fixture) *managedFixture {
 	m := &managedFixture{fixture: f, objects: map[string][]byte{}, answers: map[string][]byte{}}
-	f.config.Manager, f.owner.OnTalkMessage = m, m.handleAgentMessage
+	f.config.Manager, f.owner.OnAgentMessage = m, m.handleAgentMessage
 	return m
 }
 

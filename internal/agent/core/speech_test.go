@@ -53,7 +53,7 @@ type talkFixture struct {
 func newTalkFixture(t *testing.T) *talkFixture {
 	f := &talkFixture{fixture: newFixture(t)}
 	f.config.SpeechOutput = f
-	f.owner.OnTalkMessage = func(_ media.CameraID, message []byte) {
+	f.owner.OnAgentMessage = func(_ media.CameraID, message []byte) {
 		if receipt, isReceipt := wire.ParseSpeechReceipt(message); isReceipt {
 			f.talkers[receipt.Talk].HandleReceipt(f.now, receipt)
 		} else if query, isQuery := wire.ParseAlertQuery(message); isQuery {

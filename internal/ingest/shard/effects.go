@@ -24,8 +24,8 @@ type Effects struct {
 	routes      []coordinator.Update
 	connections []connection
 	reports     []coordinator.Report
-	// talkMessages are from the agents.
-	talkMessages []talkMessage
+	// agentMessages are from the agents.
+	agentMessages []agentMessage
 }
 
 type outgoingHint struct {
@@ -53,8 +53,8 @@ type Outputs struct {
 	AppendFrame  func(media.Frame, media.Epoch) error
 	Fanout       Fanout
 	HandleReport func(coordinator.Report)
-	// HandleTalkMessage, which may be nil, takes a wire.SpeechReceipt or a wire.AlertQuery.
-	HandleTalkMessage func(camera media.CameraID, message []byte)
+	// HandleAgentMessage, which may be nil, takes a wire.SpeechReceipt, AlertQuery, Read or Chunk.
+	HandleAgentMessage func(camera media.CameraID, message []byte)
 }
 
 // Fanout is the part of fanout.Hub that receives effects.
@@ -117,9 +117,9 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for _, report := range e.reports {
 		outputs.HandleReport(report)
 	}
-	for _, m := range e.talkMessages {
-		if outputs.HandleTalkMessage != nil {
-			outputs.HandleTalkMessage(m.camera, m.data)
+	for _, m := range e.agentMessages {
+		if outputs.HandleAgentMessage != nil {
+			outputs.HandleAgentMessage(m.camera, m.data)
 		}
 	}
 	e.reset()
@@ -134,5 +134,5 @@ func (e *Effects) reset() {
 	e.routes = truncate(e.routes)
 	e.connections = truncate(e.connections)
 	e.reports = truncate(e.reports)
-	e.talkMessages = truncate(e.talkMessages)
+	e.agentMessages = truncate(e.agentMessages)
 }

@@ -64,8 +64,8 @@ type input struct {
 	commits []commitResult
 	hints   []priorityHint
 	notices []queuedNotice
-	// talkMessages are for the agents.
-	talkMessages []talkMessage
+	// agentMessages are for the agents.
+	agentMessages []agentMessage
 	// reviews and reviewsAll are from Group.ReviewCameras.
 	reviews    []media.CameraID
 	reviewsAll bool
@@ -85,7 +85,7 @@ func (in *input) reset() {
 	in.commits = truncate(in.commits)
 	in.hints = truncate(in.hints)
 	in.notices = truncate(in.notices)
-	in.talkMessages = truncate(in.talkMessages)
+	in.agentMessages = truncate(in.agentMessages)
 	in.reviews, in.reviewsAll = in.reviews[:0], false
 	in.messages = truncate(in.messages)
 	in.messageBytes = 0

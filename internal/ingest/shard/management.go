@@ -22,19 +22,19 @@ type managementState struct {
 	countedUntil media.Instant
 }
 
-// SendRead sends read to the camera's agent. If this node is the owner and cannot, Outputs.HandleTalkMessage gets a wire.Chunk
+// SendRead sends read to the camera's agent. If this node is the owner and cannot, Outputs.HandleAgentMessage gets a wire.Chunk
 // with the reason.
 func (g *Group) SendRead(camera media.CameraID, read wire.Read) {
-	g.pushTalkMessage(talkMessage{camera: camera, read: &read}, maxQueuedTalkMessages/2)
+	g.pushAgentMessage(agentMessage{camera: camera, read: &read}, maxQueuedAgentMessages/2)
 }
 
 // SendChunk sends chunk to the camera's enrolled agent if it has a session with this node.
 func (g *Group) SendChunk(camera media.CameraID, chunk wire.Chunk) {
-	g.pushTalkMessage(talkMessage{camera: camera, chunk: &chunk}, maxQueuedTalkMessages/2)
+	g.pushAgentMessage(agentMessage{camera: camera, chunk: &chunk}, maxQueuedAgentMessages/2)
 }
 
 // sendManagementMessage takes the session of a camera that this node owns, or nil.
-func (s *Shard) sendManagementMessage(current *session, m *talkMessage) {
+func (s *Shard) sendManagementMessage(current *session, m *agentMessage) {
 	var failure wire.ReadFailure
 	switch {
 	case current == nil || m.read != nil && m.read.SessionKey != current.publicKey:
@@ -53,7 +53,7 @@ func (s *Shard) sendManagementMessage(current *session, m *talkMessage) {
 		current.receiver.SendMessageOnPath(current.management.readPath, m.chunk.Encode(), s.plaintext[:0], current.sendPacket)
 	}
 	if failure != 0 && m.read != nil {
-		s.effects.talkMessages = append(s.effects.talkMessages, talkMessage{camera: m.camera, data: wire.Chunk{ID: m.read.ID, Failure: failure}.Encode()})
+		s.effects.agentMessages = append(s.effects.agentMessages, agentMessage{camera: m.camera, data: wire.Chunk{ID: m.read.ID, Failure: failure}.Encode()})
 	}
 }
 
@@ -91,7 +91,7 @@ func (s *session) handleManagementMessage(path wire.PathID, message []byte) {
 	if _, isRead := wire.ParseRead(message); isRead {
 		m.readPath = path
 	}
-	sh.effects.talkMessages = append(sh.effects.talkMessages, talkMessage{camera: s.camera.id, data: message})
+	sh.effects.agentMessages = append(sh.effects.agentMessages, agentMessage{camera: s.camera.id, data: message})
 }
 
 // readDesiredRevisions reports whether they have changed.

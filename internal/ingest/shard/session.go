@@ -80,13 +80,14 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 	s.camera.lastContactAt = s.camera.shard.now
 	s.receiveFrames(d, packet)
 	message := s.receiver.Message()
-	if heartbeat, isHeartbeat := wire.ParseHeartbeat(message); isHeartbeat {
+	switch heartbeat, isHeartbeat := wire.ParseHeartbeat(message); {
+	case isHeartbeat:
 		s.handleHeartbeat(heartbeat)
-	} else if wire.IsTalkMessage(message) {
+	case wire.IsTalkMessage(message):
 		s.handleTalkMessage(message)
-	} else if wire.IsManagementMessage(message) {
+	case wire.IsManagementMessage(message):
 		s.handleManagementMessage(packet.Path, message)
-	} else if message != nil {
+	case message != nil:
 		s.handleAgentStatus(d.arrivedAt, message)
 	}
 }

@@ -150,7 +150,7 @@ func (s *Shard) handleControlInput(in *input) {
 		}
 	}
 	s.handleReviews(in)
-	s.sendTalkMessages(in.talkMessages)
+	s.sendAgentMessages(in.agentMessages)
 	for _, queued := range in.notices {
 		e := s.entries.Get(queued.camera)
 		if e != nil && e.camera != nil && e.camera.session != nil {
