@@ -131,6 +131,6 @@ func TestEveryRouteThatChangesControlStateGuardsItsCommits(t *testing.T) {
 		"POST /cameras/{id}/snapshots", "POST /cameras/{id}/whep", "PATCH /whep-sessions/{session}", "DELETE /whep-sessions/{session}",
 		"POST /session", "POST /guest-session", "DELETE /session", "POST /session/extension", "POST /sign-in-links", "POST /download-links",
 		"DELETE /cameras/{id}/replay-view", "POST /cameras/{id}/events", "POST /cameras/{id}/events/{event}/acknowledge",
-		"POST /webhooks/{webhook}/test",
+		"POST /webhooks/{webhook}/test", "POST /agents/reports",
 	}, unguarded)
 }

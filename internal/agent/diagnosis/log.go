@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/wait"
 )
@@ -25,6 +26,8 @@ const (
 	maxLogSize = 256 << 10
 	// maxCrashSize is the start of the runtime's output that is kept, which has the cause and the failing goroutine.
 	maxCrashSize = 16 << 10
+	// minFreeBytes is the free space below which the log stays in memory.
+	minFreeBytes = 4 << 20
 
 	logFileName   = "agent.log"
 	crashFileName = "agent.crash"
@@ -114,7 +117,12 @@ func readStart(path string, maxSize int64) []byte {
 	return data
 }
 
+// saveLines leaves the last space of a disk to the spool, which frees its reserve for an alert when the disk is full.
 func (l *Log) saveLines(path string) {
+	var disk unix.Statfs_t
+	if unix.Statfs(filepath.Dir(path), &disk) != nil || disk.Bavail*uint64(disk.Bsize) < minFreeBytes {
+		return
+	}
 	l.mutex.Lock()
 	text, savedSize := l.text, l.savedSize
 	l.savedSize = len(text)
