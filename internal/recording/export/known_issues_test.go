@@ -37,3 +37,18 @@ func TestKnownIssueNewIncarnationAfterAnIrregularFrameIntervalLosesNoPicture(t *
 	entry, _ := exportAndDecode(t, frames)
 	require.Zero(t, entry.UndecodableFrameCount)
 }
+
+func TestKnownIssueIncarnationOfAnotherGatewayWithinAGOPLosesNoPicture(t *testing.T) {
+	frames, _ := encodeClip(t, "96x64", "bframes=0", 0)
+	const jumpIndex = 14
+	others := slices.Clone(frames[:5])
+	for index := range others {
+		others[index].Run++
+		others[index].Sequence, others[index].CaptureTime = media.NewSequence(2, uint32(index)), others[index].CaptureTime.Add(time.Minute)
+	}
+	for index := range frames[jumpIndex:] {
+		frames[jumpIndex+index].Sequence = media.NewSequence(3, uint32(index))
+	}
+	_, manifest := extractArchive(t, buildArchive(t, slices.Concat(frames[:jumpIndex], others, frames[jumpIndex:])))
+	require.Zero(t, manifest.Cameras[0].UndecodableFrameCount)
+}

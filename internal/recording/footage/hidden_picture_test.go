@@ -56,3 +56,28 @@ func TestDeletedFirstPictureOfAnIncarnationIsExpired(t *testing.T) {
 	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: readable, DeletedBefore: later[0].CaptureTime + 1}
 	requireState(t, StateExpired, evidence.BuildTimeline(stream.Times(0, 20)), later[0].CaptureTime)
 }
+
+func TestLastPositionsOfARunProveNoPause(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 20)
+	for range 7 {
+		position := frames[len(frames)-1]
+		position.Sequence, position.CaptureTime = position.Sequence+1, position.CaptureTime.Add(time.Second)
+		frames = append(frames, position)
+	}
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: footagetest.CollectSpans(frames), Backlog: Backlog{ReportedAt: stream.Time(1000)}}
+	timeline := evidence.BuildTimeline(stream.Times(0, 100))
+	requireState(t, StateNeverCaptured, timeline, stream.Time(30))
+	requireState(t, StateUnknown, timeline, stream.Time(80))
+}
+
+func TestLossIsNoPauseUntilItsReportIsStored(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	resumed := stream
+	resumed.Start = stream.Time(30)
+	readable := footagetest.CollectSpans(stream.Frames(0, 15), resumed.Frames(15, 16))
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: readable, GatheredAt: resumed.Time(16)}
+	requireState(t, StateNotUploaded, evidence.BuildTimeline(stream.Times(0, 46)), stream.Time(30))
+}

@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/footage/footagetest"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 	"example.com/fieldcam/internal/wire"
 )
@@ -28,4 +29,13 @@ func TestKnownIssuePauseBeforeARotationForAReplacementDeviceIsAPause(t *testing.
 		Registration: Camera{Record: owned, SharedKeyEnd: owned.GetSharedKeyEnd()},
 	}
 	require.Equal(t, []Interval{{times, StateNeverCaptured}}, evidence.BuildTimeline(times, media.SeriesMain, media.SeriesLow))
+}
+
+func TestKnownIssuePicturesThatExpireBehindAnOvertakingPositionAreExpired(t *testing.T) {
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 40)
+	frames[19].CaptureTime = stream.Time(28) // It is a position.
+	readable := footagetest.CollectSpans(frames).Remove(store.NewSpan(&frames[19])).Remove(footagetest.CollectSpans(frames[20:])...)
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: readable, DeletedBefore: stream.Time(40)}
+	requireState(t, StateExpired, evidence.BuildTimeline(stream.Times(0, 40)), stream.Time(24))
 }

@@ -71,23 +71,6 @@ func trimPositionsAtHoles(spans store.SpanSet) store.SpanSet {
 	return spans
 }
 
-// listPositionTails returns the times that only positions cover before sequences that are missing or may still come. Positions can
-// overtake pictures, so the pictures of those times may be among these sequences.
-func listPositionTails(spans store.SpanSet) (tails []media.TimeRange) {
-	var tailStart media.Timestamp
-	for i, span := range spans {
-		if span.HasVideo() {
-			tailStart = span.Video.End
-		} else if i == 0 || spans[i-1].Sequences.End != span.Sequences.Start {
-			tailStart = span.Time.Start
-		}
-		if tailStart < span.Time.End && (i == len(spans)-1 || spans[i+1].Sequences.Start != span.Sequences.End) {
-			tails = append(tails, media.TimeRange{Start: tailStart, End: span.Time.End})
-		}
-	}
-	return tails
-}
-
 // addBoundary classifies the time between two spans that are adjacent in sequence order.
 func (t *SeriesTimes) addBoundary(previous, next store.Span) {
 	between := media.TimeRange{Start: previous.Time.End, End: findSpanStart(next)}

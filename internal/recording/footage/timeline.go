@@ -56,25 +56,6 @@ func (e *Evidence) listMeasuredPauses(series media.Series, consecutive []media.T
 	return SubtractRanges(AllTimes, pauses, SubtractRanges(AllTimes, pauses, consecutive))
 }
 
-// classifyReadable is ClassifySpans, without the times whose pictures may still be on the camera although later positions are stored.
-func (e *Evidence) classifyReadable(readable store.SpanSet, series media.Series) SeriesTimes {
-	stored := ClassifySpans(readable, e.Records.Pauses)
-	if series != media.SeriesMain {
-		return stored
-	}
-	settled := ListTimesBefore(cmp.Or(e.Backlog.ReportedAt, e.GatheredAt, AllTimes.End).Add(-BacklogReportDelay))
-	awaited := SubtractRanges(AllTimes, listPositionTails(readable), SubtractRanges(AllTimes, settled, e.Backlog.Pending))
-	if len(awaited) > 0 {
-		var pictures []media.TimeRange
-		for _, span := range readable {
-			pictures = append(pictures, span.Video)
-		}
-		awaited = SubtractRanges(AllTimes, awaited, pictures)
-		stored.saved, stored.paused = SubtractRanges(AllTimes, stored.saved, awaited), SubtractRanges(AllTimes, stored.paused, awaited)
-	}
-	return stored
-}
-
 // BuildTimeline gives each time the state of the strongest evidence about it, or StateUnknown.
 func (e *Evidence) BuildTimeline(times media.TimeRange, requested ...media.Series) []Interval {
 	selected, series := SelectSeries(requested)
