@@ -67,7 +67,7 @@ func newModemReport(status ingest.CameraStatus) modemhistory.Report {
 	}
 	// A provisional device is not known to be the camera's, and its runs may overlap those of the enrolled one.
 	if details := status.Agent.Details; details != nil && !status.Provisional && len(details.Usage) == len(report.Modems) {
-		report.Run = uint64(details.Run)
+		report.Run = uint64(details.UsageRun)
 		for index, usage := range details.Usage {
 			report.Modems[index].Bytes = modemhistory.ByteCounts{Sent: usage.SentBytes, Received: usage.ReceivedBytes}
 		}

@@ -86,8 +86,10 @@ type AgentDetails struct {
 	// SourceError is why the main source delivers no video, and LowSourceError likewise for the low-rate source.
 	SourceError    string `cbor:"2,keyasint,omitempty"`
 	LowSourceError string `cbor:"3,keyasint,omitempty"`
-	// Run changes whenever the counters in Usage restart at zero.
-	Run media.RunID `cbor:"4,keyasint,omitempty"`
+	// An agent changes Run whenever the counters in Usage restart at zero, as after a change of its modems. The owner moves that value
+	// to UsageRun, and sets Run to that of the session.
+	Run      media.RunID `cbor:"4,keyasint,omitempty"`
+	UsageRun media.RunID `cbor:"-"`
 	// Usage is indexed like AgentStatus.Modems.
 	Usage []ModemUsage `cbor:"5,keyasint,omitempty"`
 	// OrphanedBacklogs belong to cameras that have a spool on this device and are no longer configured there.

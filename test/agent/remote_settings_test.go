@@ -28,6 +28,7 @@ func TestRemoteSettings(t *testing.T) {
 		"new source is applied and kept":    func(t *testing.T) { checkNewSource(t, cluster, addCamera(t, api), clip) },
 		"source without video is undone":    func(t *testing.T) { checkUndoneSource(t, cluster, addCamera(t, api), clip) },
 		"absent modem is undone":            func(t *testing.T) { checkUndoneModems(t, api) },
+		"new modem is applied":              func(t *testing.T) { checkNewModem(t, addCamera(t, api), clip) },
 		"crash undoes a trial":              func(t *testing.T) { checkCrashDuringTrial(t, addCamera(t, api), clip) },
 		"offline vehicle applies unlocked":  func(t *testing.T) { checkOfflineChange(t, addCamera(t, api), clip) },
 		"open alert defers an interruption": func(t *testing.T) { checkWatchedChange(t, addCamera(t, api), clip) },
@@ -149,6 +150,20 @@ func checkUndoneModems(t *testing.T, api *client.Client) {
 		assert.EqualValues(t, len(frames)-1, frames[len(frames)-1].Sequence-frames[0].Sequence, "no frame of the trial is lost")
 	}
 	assert.Equal(t, 1, strings.Count(v.readLog(), "remote settings are on trial"))
+}
+
+func checkNewModem(t *testing.T, c *camera, clip string) {
+	c.startAgent("--source", clip, "--loop")
+	c.changeSettings(client.SettingsChange{Set: map[string]string{"modems": "lo"}})
+	c.waitForSettings(client.SettingsApplied)
+	// The agent's report is in only some of its statuses.
+	end := time.Now().Add(6 * time.Second)
+	waitUntil(t, "further statuses have arrived", func() bool {
+		detail, err := c.api.GetCamera(t.Context(), c.id)
+		require.NoError(t, err)
+		require.Equal(t, client.SettingsApplied, detail.Settings.State)
+		return time.Now().After(end) && len(detail.Modems) == 1 && detail.Modems[0].Name == "lo"
+	})
 }
 
 func checkCrashDuringTrial(t *testing.T, c *camera, clip string) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -48,18 +50,26 @@ func (s *CameraStatus) observeFrame(now media.Timestamp, frame *media.Frame) {
 
 // observeAgent takes the GPS fix from status too, which is current while main video waits.
 func (s *CameraStatus) observeAgent(now media.Timestamp, status wire.AgentStatus) {
-	previous := s.Agent.Details
+	previous := s.Agent
+	if details := status.Details; details != nil {
+		details.Run, details.UsageRun = s.Run, details.Run
+	}
 	s.Agent, s.AgentReportedAt = status, now
-	s.inheritDetails(previous)
+	s.inheritDetails(&previous)
 	if fix := status.Fix; fix != nil {
 		s.observeFrame(now, &media.Frame{Track: media.TrackPosition, CaptureTime: fix.Time, Payload: fix.Position})
 	}
 }
 
 // inheritDetails keeps the details that the same run sent earlier, since most statuses have none.
-func (s *CameraStatus) inheritDetails(previous *wire.AgentDetails) {
-	if s.Agent.Details == nil && previous != nil && previous.Run == s.Run {
-		s.Agent.Details = previous
+func (s *CameraStatus) inheritDetails(previous *wire.AgentStatus) {
+	if s.Agent.Details != nil || previous.Details == nil || previous.Details.Run != s.Run {
+		return
+	}
+	s.Agent.Details = previous.Details
+	if !slices.EqualFunc(s.Agent.Modems, previous.Modems, func(a, b wire.ModemStatus) bool { return a.Name == b.Name }) {
+		s.Agent.Details = new(*previous.Details)
+		s.Agent.Details.Usage = nil // It is indexed like the previous modems.
 	}
 }
 
