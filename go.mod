@@ -5,6 +5,7 @@ go 1.26.8
 ignore ./node_modules
 
 require (
+	aead.dev/minisign v0.3.0
 	filippo.io/age v1.4.0
 	github.com/HdrHistogram/hdrhistogram-go v1.1.2
 	github.com/abema/go-mp4 v1.7.1
