@@ -1385,6 +1385,46 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Find the cameras that were in an area during a period, as GeoJSON.
       x-role: viewer
+  /api/v1/releases:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ReleaseList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the signed releases of the agent that the cluster stores.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/octet-stream: {}
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Release"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Store a file of `fieldcam release sign`, of up to 64 MiB, on two nodes and then on all.
+      x-role: administrator
+  /api/v1/releases/{version}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.version"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Delete a release for all platforms, unless a rollout that has not ended uses it.
+      x-role: administrator
   /api/v1/restore:
     get:
       responses:
@@ -1427,6 +1467,105 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Confirm a restore or a step of cluster time, so that deletion resumes.
+      x-role: administrator
+  /api/v1/rollouts:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RolloutList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the rollouts, the latest first, with the number of cameras in each phase.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewRollout"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/StartedRollout"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Offer a release to the selected cameras' agents, in stages.
+      x-role: administrator
+  /api/v1/rollouts/{rollout}/advance:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.rollout"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Begin a rollout's next stage now.
+      x-role: administrator
+  /api/v1/rollouts/{rollout}/cameras:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.rollout"
+        - $ref: "#/components/parameters/query.phase"
+        - $ref: "#/components/parameters/query.offset"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RolloutCameraList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List a rollout's cameras with their phases, the failed ones first.
+      x-role: administrator
+  /api/v1/rollouts/{rollout}/cancel:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.rollout"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: End a rollout. Upgraded agents keep the release.
+      x-role: administrator
+  /api/v1/rollouts/{rollout}/pause:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.rollout"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Withdraw a rollout's offer. Trials that have begun go on.
+      x-role: administrator
+  /api/v1/rollouts/{rollout}/resume:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.rollout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/RolloutOptions"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Run a rollout, with changed options if any are given. After a stop, the failed cameras try again.
       x-role: administrator
   /api/v1/session:
     delete:
@@ -1933,10 +2072,24 @@ components:
       required: true
       schema:
         type: integer
+    path.rollout:
+      description: A rollout's ID.
+      in: path
+      name: rollout
+      required: true
+      schema:
+        type: string
     path.session:
       description: The ID of a WHEP session on this node.
       in: path
       name: session
+      required: true
+      schema:
+        type: string
+    path.version:
+      description: A release's version.
+      in: path
+      name: version
       required: true
       schema:
         type: string
@@ -2219,6 +2372,12 @@ components:
       name: period_start
       schema:
         format: date-time
+        type: string
+    query.phase:
+      description: "Only the cameras in this phase: scheduled, pending, downloading, waiting, trial, upgraded, skipped or failed."
+      in: query
+      name: phase
+      schema:
         type: string
     query.player:
       description: The ID that the player sent in the Accept header of its replay requests.
@@ -3991,6 +4150,33 @@ components:
       required:
         - origin
       type: object
+    NewRollout:
+      properties:
+        all:
+          type: boolean
+        allow_metered:
+          type: boolean
+        cameras:
+          items:
+            type: integer
+          type: array
+        filter:
+          additionalProperties:
+            type: string
+          type: object
+        max_failure_percent:
+          type: integer
+        stage_percents:
+          items:
+            type: integer
+          type: array
+        trial_s:
+          type: integer
+        version:
+          type: string
+      required:
+        - version
+      type: object
     NewShareLink:
       properties:
         audio:
@@ -4307,6 +4493,40 @@ components:
       required:
         - keys
       type: object
+    Release:
+      properties:
+        added_at:
+          format: date-time
+          type: string
+        added_by:
+          type: string
+        bytes:
+          type: integer
+        key_id:
+          type: string
+        missing:
+          type: boolean
+        platform:
+          type: string
+        version:
+          type: string
+      required:
+        - version
+        - platform
+        - bytes
+        - key_id
+        - added_at
+        - added_by
+      type: object
+    ReleaseList:
+      properties:
+        releases:
+          items:
+            $ref: "#/components/schemas/Release"
+          type: array
+      required:
+        - releases
+      type: object
     ReplayGap:
       properties:
         end:
@@ -4368,6 +4588,103 @@ components:
           type: array
       required:
         - pending
+      type: object
+    Rollout:
+      properties:
+        allow_metered:
+          type: boolean
+        counts:
+          additionalProperties:
+            type: integer
+          type: object
+        id:
+          type: string
+        max_failure_percent:
+          type: integer
+        reason:
+          type: string
+        stage:
+          type: integer
+        stage_sizes:
+          items:
+            type: integer
+          type: array
+        started_at:
+          format: date-time
+          type: string
+        started_by:
+          type: string
+        state:
+          type: string
+        trial_s:
+          type: integer
+        version:
+          type: string
+      required:
+        - id
+        - version
+        - state
+        - stage_sizes
+        - stage
+        - counts
+        - trial_s
+        - allow_metered
+        - max_failure_percent
+        - started_at
+        - started_by
+      type: object
+    RolloutCamera:
+      properties:
+        agent_version:
+          type: string
+        connected:
+          type: boolean
+        detail:
+          type: string
+        id:
+          type: integer
+        name:
+          type: string
+        percent:
+          type: integer
+        phase:
+          type: string
+        stage:
+          type: integer
+      required:
+        - id
+        - name
+        - stage
+        - phase
+        - connected
+      type: object
+    RolloutCameraList:
+      properties:
+        cameras:
+          items:
+            $ref: "#/components/schemas/RolloutCamera"
+          type: array
+        total:
+          type: integer
+      required:
+        - cameras
+        - total
+      type: object
+    RolloutList:
+      properties:
+        rollouts:
+          items:
+            $ref: "#/components/schemas/Rollout"
+          type: array
+      required:
+        - rollouts
+      type: object
+    RolloutOptions:
+      properties:
+        allow_metered:
+          type: boolean
+        max_failure_percent:
+          type: integer
       type: object
     RowError:
       properties:
@@ -4587,6 +4904,56 @@ components:
           type: string
         url:
           type: string
+      type: object
+    StartedRollout:
+      properties:
+        allow_metered:
+          type: boolean
+        counts:
+          additionalProperties:
+            type: integer
+          type: object
+        current_count:
+          type: integer
+        id:
+          type: string
+        max_failure_percent:
+          type: integer
+        reason:
+          type: string
+        stage:
+          type: integer
+        stage_sizes:
+          items:
+            type: integer
+          type: array
+        started_at:
+          format: date-time
+          type: string
+        started_by:
+          type: string
+        state:
+          type: string
+        trial_s:
+          type: integer
+        unsupported_count:
+          type: integer
+        version:
+          type: string
+      required:
+        - id
+        - version
+        - state
+        - stage_sizes
+        - stage
+        - counts
+        - trial_s
+        - allow_metered
+        - max_failure_percent
+        - started_at
+        - started_by
+        - current_count
+        - unsupported_count
       type: object
     Status:
       properties:

@@ -24,7 +24,7 @@ func init() { rootCommand.AddCommand(newAgentCommand()) }
 
 type agentFlags struct {
 	agent.Config
-	vehicleFile                     string
+	vehicleFile, releaseKeyFile     string
 	camera                          config.Camera
 	interfaces, unmeteredInterfaces []string
 	monthlyBudgets                  map[string]string
@@ -39,19 +39,16 @@ func newAgentCommand() *cobra.Command {
   fieldcam agent --key-file camera.key --source clip.mp4
   fieldcam agent --config vehicle.yaml`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
+		RunE: func(command *cobra.Command, _ []string) error {
 			reloadSignals := make(chan os.Signal, 1)
 			signal.Notify(reloadSignals, syscall.SIGHUP)
 			values.ReloadSignals, values.LoadVehicle = reloadSignals, values.loadVehicle
-			if values.Vehicle, err = values.loadVehicle(); err != nil {
-				return err
-			}
 			values.Stdin, values.Version = command.InOrStdin(), version
 			values.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			if err := agent.ReduceMemory(); err != nil {
 				values.Logger.Warn("cannot release unused pages of the executable", "error", err)
 			}
-			return agent.Run(command.Context(), values.Config)
+			return values.runNewestRelease(command.Context())
 		},
 	}
 	flags := command.Flags()
@@ -65,6 +62,7 @@ func newAgentCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("key-file", "config")
 	command.MarkFlagsMutuallyExclusive("source", "upload-only")
 	command.AddCommand(newAgentLocalCommands()...)
+	addUpgradeFlags(command, &values)
 	return command
 }
 

@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-const releaseNumber = "0.2.0"
+// releaseNumber is a variable so that the linker can set it.
+var releaseNumber = "0.2.0"
 
 var version = func() string {
 	info, _ := debug.ReadBuildInfo() // Every module build has it.

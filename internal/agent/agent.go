@@ -18,6 +18,7 @@ import (
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/gpsd"
 	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/agent/upgrade"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	// Each of ReloadSignals replaces Vehicle with the result of LoadVehicle.
 	ReloadSignals <-chan os.Signal
 	LoadVehicle   func() (config.Vehicle, error)
+	// Upgrader, unless nil, follows the offers of releases, and makes Run return upgrade.ErrSwitch.
+	Upgrader *upgrade.Upgrader
 }
 
 // Run streams until ctx ends, or until every source has ended and its frames are acknowledged.
@@ -75,6 +78,7 @@ func Run(ctx context.Context, settings Config) (err error) {
 	loop.remote.publishReports()
 	loop.restartWatchers(runContext)
 	loop.goroutines.Go(func() { loop.serveReloads(runContext) })
+	loop.startUpgrades(runContext)
 	err = loop.processEvents(runContext)
 	isFinished := err == nil && ctx.Err() == nil
 	cancel()

@@ -34,6 +34,7 @@ type camera struct {
 	modems         []*cameraModem
 	reporter       *statusReporter
 	orphanedSpools []control.OrphanedSpool
+	upgrade        cameraUpgrade
 	isRemoved      bool
 
 	modemTasks []*task
@@ -125,6 +126,7 @@ func (c *camera) buildCoreConfig() core.Config {
 			},
 			OnRefusal:       c.noteRefusal,
 			OnKeyringChange: c.noteKeyringChange,
+			OnDurable:       c.upgrade.noteDurable,
 		},
 		SpeechOutput: &c.speech,
 		Manager:      c.getManager(),

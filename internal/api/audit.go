@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/rollout"
 )
 
 // durabilityTimeout bounds how long stalled disks delay the response to a change.
@@ -82,6 +83,15 @@ var auditActionLabels = map[string]string{
 	rotateWebhookAction:   "Rotated webhook's secret",
 	testWebhookAction:     "Tested webhook",
 	deleteWebhookAction:   "Deleted webhook",
+	addReleaseAction:      "Added release",
+	deleteReleaseAction:   "Deleted release",
+	startRolloutAction:    "Started upgrade",
+	pauseRolloutAction:    "Paused rollout",
+	resumeRolloutAction:   "Resumed rollout",
+	cancelRolloutAction:   "Canceled rollout",
+	rollout.AdvanceAction: "Began rollout's stage",
+	rollout.StopAction:    "Stopped rollout",
+	rollout.FinishAction:  "Completed rollout",
 	"cluster.backup":      "Backed up cluster",
 	"cluster.restore":     "Restored cluster",
 	"cluster.promote":     "Promoted cluster",

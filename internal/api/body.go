@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/release"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 
 func (r route) bodyLimit() int64 {
 	switch {
+	case r.takesRelease:
+		return release.MaxFileSize
 	case r.takesFile:
 		return maxFileBodySize
 	case r.requestType != nil && r.role.Includes(supervisor):

@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/gateway/registry"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
+	"example.com/fieldcam/internal/rollout"
 	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
@@ -72,6 +73,13 @@ var keysByAction = map[string]string{
 	updateWebhookAction:  webhook.KeyPrefix,
 	rotateWebhookAction:  webhook.KeyPrefix,
 	deleteWebhookAction:  webhook.KeyPrefix,
+	addReleaseAction:     rollout.ReleaseKeyPrefix,
+	deleteReleaseAction:  rollout.ReleaseKeyPrefix,
+	startRolloutAction:   rollout.KeyPrefix,
+	pauseRolloutAction:   rollout.KeyPrefix,
+	resumeRolloutAction:  rollout.KeyPrefix,
+	cancelRolloutAction:  rollout.KeyPrefix,
+	advanceRolloutAction: rollout.KeyPrefix,
 	"node.drain":         control.NodeSchema.Prefix,
 	"node.remove":        control.NodeSchema.Prefix,
 }
@@ -134,7 +142,12 @@ func (ch *change) describeOp(op control.Op) (event outbox.Event, isObject bool) 
 		event.Cameras, event.Detail = convertSlice(link.Cameras, s.outbox.DescribeCamera), formatShareLink(&link)
 	case webhook.KeyPrefix:
 		event.Detail = webhook.DescribeOp(op)
-	case registry.KeyPrefix, originKeys:
+	case rollout.KeyPrefix:
+		if op.Action == control.ActionDelete { // A new rollout replaces one that has ended.
+			return outbox.Event{}, false
+		}
+		event.Detail = "rollout " + name
+	case registry.KeyPrefix, originKeys, rollout.ReleaseKeyPrefix:
 		event.Detail = name
 	case userKeys, tokenKeys:
 		event.Detail = name

@@ -36,6 +36,7 @@ import (
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/restore"
+	"example.com/fieldcam/internal/rollout"
 	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/talk"
 	"example.com/fieldcam/internal/upload"
@@ -81,6 +82,7 @@ type Config struct {
 	Directory                *directory.Directory
 	Gateways                 *registry.Service
 	Webhooks                 *webhook.Service
+	Rollouts                 *rollout.Service
 	Monitor                  *health.Monitor
 	Live                     LiveHandler
 	// WHEP is nil unless whep.listen is set.

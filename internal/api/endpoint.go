@@ -22,8 +22,8 @@ type endpoint struct {
 	action string
 	// isStream lifts the request timeout. The handler is canceled when its credential is withdrawn.
 	isStream bool
-	// takesFile allows a body of up to maxFileBodySize.
-	takesFile bool
+	// takesFile allows a body of up to maxFileBodySize, and takesRelease one of up to release.MaxFileSize.
+	takesFile, takesRelease bool
 	// isRedirect marks a step of single sign-on, whose query parameters the provider chooses.
 	isRedirect bool
 }

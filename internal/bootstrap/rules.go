@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording/retention"
 	"example.com/fieldcam/internal/restore"
+	"example.com/fieldcam/internal/rollout"
 	"example.com/fieldcam/internal/settings/desired"
 	"example.com/fieldcam/internal/upload"
 	"example.com/fieldcam/internal/webhook"
@@ -19,6 +20,8 @@ import (
 // RestoreRules has the prefix of each control.Schema, except those of packages cluster and restore. No rule may revive a credential,
 // give access, reissue an ID or shorten the life of footage.
 var RestoreRules = restore.Rules{GuardOps: []control.Op{retention.LastHoldSchema.PutOp("", "")}, ByPrefix: map[string]restore.Rule{
+	"agent-releases/":      {},
+	"agent-rollouts/":      {Advance: rollout.AdvanceForRestore},
 	"api/key-claims/":      {Merge: control.MergeUnion},
 	"api/pending-events/":  {Merge: control.MergeUnion},
 	"api/last-changes/":    {},

@@ -74,6 +74,7 @@ func (n *node) buildAPI() error {
 		Directory:          n.directory,
 		Gateways:           gateways,
 		Webhooks:           n.webhooks,
+		Rollouts:           n.buildRollouts(auditLog),
 		Monitor:            n.health,
 		Talk:               n.buildTalk(auditLog),
 		Management:         n.management,

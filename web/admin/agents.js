@@ -7,6 +7,7 @@ import { createSettingsStatus, openSettingsForm } from "./agent-settings.js";
 import { createCameraList } from "./camera-list.js";
 import { CAMERA_COLUMNS } from "./cameras.js";
 import { createActions, createButton, createHeading } from "./elements.js";
+import { openRolloutForm } from "./rollout-forms.js";
 
 /** @typedef {import("./cameras.js").Camera} Camera */
 
@@ -56,7 +57,8 @@ export function createAgentsPage() {
         : createSettingsStatus(camera.settings)),
       "": createAgentActions,
     },
-    actions: { "Support reports": openReportForm, "Rotate keys": rotateKeys, "Change settings": changeSettings },
+    actions: { "Support reports": openReportForm, "Rotate keys": rotateKeys, "Change settings": changeSettings,
+      Upgrade: (cameras) => openRolloutForm({ cameras }, () => location.hash = "#upgrades").catch(showError) },
     isChanging: (camera) => camera.settings?.state === "trial" || (camera.settings?.state === "pending" && isConnected(camera)),
   });
   return [

@@ -11,6 +11,7 @@ import { createHoldsPage } from "./holds.js";
 import { createIncidentsPage } from "./incidents.js";
 import { createModemsPage } from "./modems.js";
 import { createRetentionPage } from "./retention.js";
+import { createUpgradesPage } from "./rollouts.js";
 import { createSharingPage } from "./sharing.js";
 import { createTokensPage } from "./tokens.js";
 import { createUploadsPage } from "./uploads.js";
@@ -28,6 +29,7 @@ import { createWebhooksPage } from "./webhooks.js";
 const PAGES = [
   { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
   { id: "agents", title: "Agents", role: "administrator", createPage: createAgentsPage },
+  { id: "upgrades", title: "Upgrades", role: "administrator", createPage: createUpgradesPage },
   { id: "gateways", title: "Gateways", role: "administrator", createPage: createGatewaysPage },
   { id: "holds", title: "Legal holds", role: "supervisor", createPage: createHoldsPage },
   { id: "sharing", title: "Sharing", role: "supervisor", createPage: createSharingPage },

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -49,9 +48,7 @@ func openLauncherPipe() *launcherPipe {
 		return nil
 	}
 	syscall.CloseOnExec(pipeDescriptor)
-	pipe := os.NewFile(pipeDescriptor, "pipe to the launcher")
-	_ = debug.SetCrashOutput(pipe, debug.CrashOptions{}) // Without it, the launcher knows only the exit code.
-	return &launcherPipe{pipe}
+	return &launcherPipe{os.NewFile(pipeDescriptor, "pipe to the launcher")}
 }
 
 func (p *launcherPipe) reportHealth(health Health) {
@@ -162,7 +159,9 @@ func (l *launcher) superviseChild(ctx context.Context, version release.Version) 
 	reader.Close()
 	_ = command.Wait() // ProcessState has the result.
 	status := parseExit(command.ProcessState)
-	exit.code, exit.signal, exit.reason = status.code, status.signal, reason
+	if exit.code, exit.signal, exit.reason = status.code, status.signal, reason; exit.isCrash() {
+		exit.reason = l.config.ReadCrashSummary()
+	}
 	return exit
 }
 

@@ -41,7 +41,9 @@ type Config struct {
 	Arguments []string
 	// ReloadSignals are passed on to a child.
 	ReloadSignals <-chan os.Signal
-	Logger        *slog.Logger
+	// ReadCrashSummary says why the latest run of the agent crashed, or returns "".
+	ReadCrashSummary func() string
+	Logger           *slog.Logger
 }
 
 // ExitError says that this process must exit with Code. Its reason has already been printed.
