@@ -34,7 +34,7 @@ async function measureJoin({ cluster, page }) {
   await signInWithLink(page, cluster);
   const samples = [];
   for (let index = 0; index < CLICK_COUNT; index++) {
-    const row = page.getByRole("option", { name: `720p ${index % WALL_FEED_COUNT} Live` });
+    const row = page.getByRole("option", { name: `Feed ${index % WALL_FEED_COUNT} Live` });
     samples.push(await timeClick(page, () => row.click()));
     await row.click();
     // Each camera then stays unwatched for over 3 s, so its node must subscribe to the owner again.
@@ -81,7 +81,7 @@ async function measureWall({ cluster, page, cameraIds, minuteCount }) {
 async function startFeeds(cluster) {
   const video = await encodeVideo(cluster.directory);
   const cameraIds = [];
-  for (let index = 0; index < WALL_FEED_COUNT; index++) cameraIds.push((await cluster.startAgent(`720p ${index}`, "--source", video, "--loop")).cameraId);
+  for (let index = 0; index < WALL_FEED_COUNT; index++) cameraIds.push((await cluster.startAgent(`Feed ${index}`, "--source", video, "--loop")).cameraId);
   return { video, cameraIds };
 }
 
