@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,12 +16,14 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
 const (
 	// The fleet has one share link, footage request, upload override, gateway camera and ended call per camerasPerRecord cameras.
-	camerasPerRecord = 100
-	maxBatchSize     = 5000
+	camerasPerRecord  = 100
+	maxBatchSize      = 5000
+	maxIterationCount = 5
 )
 
 // BenchmarkFeatures times the routes and commands of gateways, callers, upload policies, share links, webhooks, layouts, external
@@ -55,6 +59,9 @@ func benchmarkFeatures(b *testing.B, cameraCount int) {
 	period := f.waitForFootage(b, 1)
 	f.addFeatureRecords(b, cameraCount, period)
 
+	for index := range maxIterationCount {
+		require.NoError(b, os.Symlink(clustertest.BuildBinary(b), filepath.Join(w.directory, fmt.Sprint(index, ".bin"))))
+	}
 	var batch []string
 	for id := 5; id <= min(cameraCount, maxBatchSize); id++ {
 		batch = append(batch, strconv.Itoa(id))
@@ -156,6 +163,9 @@ func listFeatureCalls() []string {
 		`POST /api/v1/agents/rotate-keys {"all":true}`,
 		"fleet list --management supported", "fleet logs 214", "fleet report --state live -o INDEX.zip", "fleet rotate-keys 214",
 		"fleet settings set 214 --max-bitrate-kbps 300INDEX", "fleet settings show 214", "fleet settings list --settings undone,refused",
+
+		"release create-key INDEX --no-password", "release sign --key-file INDEX.key --version 9.0.INDEX INDEX.bin", "release add INDEX.bin.release",
+		"release list", "fleet upgrade start 9.0.INDEX --all", "GET /api/v1/rollouts", "fleet upgrade list", "fleet upgrade status",
 
 		"GET /api/v1/restore", "cluster changes",
 		`POST /api/v1/cameras/move {"group":"moved-INDEX","cameras":[BATCH]}`, `POST /api/v1/cameras/reissue-keys {"cameras":[BATCH]}`,
