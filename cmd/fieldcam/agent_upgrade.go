@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -46,7 +47,8 @@ func (f *agentFlags) runNewestRelease(ctx context.Context) error {
 	}
 	err := upgrade.Run(ctx, upgrade.Config{
 		SpoolDirectory: f.SpoolDirectory, KeyFile: f.releaseKeyFile, Version: release.Version(version),
-		NewestReadableSpoolFormat: spool.NewestReadableFormat, Arguments: os.Args[1:], ReloadSignals: f.ReloadSignals, Logger: f.Logger,
+		NewestReadableSpoolFormat: spool.NewestReadableFormat, Arguments: os.Args[1:], ReloadSignals: f.ReloadSignals,
+		Logger:           slog.New(slog.NewMultiHandler(f.Logger.Handler(), slog.NewTextHandler(diagnosis.SavedLog(f.SpoolDirectory), nil))),
 		ReadCrashSummary: func() string { return diagnosis.ReadCrashSummary(f.SpoolDirectory) },
 	}, runAgent)
 	if exit, ok := errors.AsType[upgrade.ExitError](err); ok {

@@ -14,6 +14,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/diagnosis"
+	"example.com/fieldcam/internal/agent/upgrade"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -62,7 +63,7 @@ func (l *eventLoop) startDiagnosis() (stop func(error)) {
 		}
 	}
 	return func(err error) {
-		if err != nil {
+		if err != nil && !errors.Is(err, upgrade.ErrSwitch) {
 			copyLogger.Error("the agent has failed", "error", err)
 		}
 		if cancel(); isPersisting {

@@ -47,6 +47,7 @@ func (l *eventLoop) startUpgrades(ctx context.Context) {
 		return
 	}
 	host := &upgradeHost{loop: l}
+	l.config.Upgrader.SetLogger(l.config.Logger)
 	l.management.HandleTopic(wire.TopicUpgrade, host.handleOffer)
 	l.goroutines.Go(func() {
 		if err := l.config.Upgrader.Run(ctx, host); errors.Is(err, upgrade.ErrSwitch) {

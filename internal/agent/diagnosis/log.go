@@ -117,10 +117,25 @@ func readStart(path string, maxSize int64) []byte {
 	return data
 }
 
-// saveLines leaves the last space of a disk to the spool, which frees its reserve for an alert when the disk is full.
-func (l *Log) saveLines(path string) {
+// hasFreeSpace leaves the last space of a disk to the spool, which frees its reserve for an alert when the disk is full.
+func hasFreeSpace(directory string) bool {
 	var disk unix.Statfs_t
-	if unix.Statfs(filepath.Dir(path), &disk) != nil || disk.Bavail*uint64(disk.Bsize) < minFreeBytes {
+	return unix.Statfs(directory, &disk) == nil && disk.Bavail*uint64(disk.Bsize) >= minFreeBytes
+}
+
+// SavedLog is an io.Writer for the process that starts the runs of the agent in this spool directory. The next run's Log has its lines.
+type SavedLog string
+
+// Write never fails. It writes nothing unless a run has saved a log, and a run that is in progress may overwrite the lines.
+func (s SavedLog) Write(lines []byte) (int, error) {
+	if hasFreeSpace(string(s)) {
+		_ = appendToFile(filepath.Join(string(s), logFileName), lines) // Standard error has the same.
+	}
+	return len(lines), nil
+}
+
+func (l *Log) saveLines(path string) {
+	if !hasFreeSpace(filepath.Dir(path)) {
 		return
 	}
 	l.mutex.Lock()

@@ -55,6 +55,16 @@ func TestLogStaysWithinItsLimitAcrossRuns(t *testing.T) {
 	}
 }
 
+func TestNextRunHasTheLinesOfTheLauncher(t *testing.T) {
+	directory, first, second := t.TempDir(), NewLog(), NewLog()
+	fmt.Fprintln(first, "first run")
+	persistOnce(first, directory)
+	fmt.Fprintln(SavedLog(directory), "launcher")
+	fmt.Fprintln(second, "second run")
+	persistOnce(second, directory)
+	assert.Equal(t, "first run\nlauncher\nsecond run\n", string(second.ReadLines(0)))
+}
+
 func TestLogWorksWithoutItsDiskAndCatchesUp(t *testing.T) {
 	directory, log := filepath.Join(t.TempDir(), "absent"), NewLog()
 	fmt.Fprintln(log, "first")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"reflect"
 	"sync"
 	"time"
@@ -57,6 +58,9 @@ type Upgrader struct {
 func newUpgrader(config Config, files *store, pipe *launcherPipe) *Upgrader {
 	return &Upgrader{config: config, store: files, pipe: pipe, changed: make(chan struct{}, 1), cancelOffer: func() {}}
 }
+
+// SetLogger replaces Config.Logger by that of the agent, whose log the cluster can read. It precedes Run.
+func (u *Upgrader) SetLogger(logger *slog.Logger) { u.config.Logger = logger }
 
 // SetOffer replaces the offer. The zero value withdraws it, which ends no trial. It does not block.
 func (u *Upgrader) SetOffer(offer release.Offer) {
