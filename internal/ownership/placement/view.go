@@ -123,12 +123,7 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 			}
 		}
 	}
-	for _, node := range v.nodes {
-		wasMissed := node.isMissedByAll
-		if node.isMissedByAll = !node.Reachable && !v.IsReachedByPeer(node.Info.ID); wasMissed && !node.isMissedByAll {
-			node.ReturnedAt = now
-		}
-	}
+	v.observeReturns(now)
 	reachedMajority := v.reachesMajority
 	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(v.nodes); v.reachesMajority && !reachedMajority {
 		v.majorityReachedAt = now
@@ -139,6 +134,15 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 		v.markUnsteadyNodes()
 	}
 	v.updateSubclusters(now, observation.Nodes)
+}
+
+func (v *View) observeReturns(now media.Instant) {
+	for _, node := range v.nodes {
+		wasMissed := node.isMissedByAll
+		if node.isMissedByAll = !node.Reachable && !v.IsReachedByPeer(node.Info.ID); wasMissed && !node.isMissedByAll {
+			node.ReturnedAt = now
+		}
+	}
 }
 
 func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
