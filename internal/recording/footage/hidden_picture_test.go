@@ -81,3 +81,14 @@ func TestLossIsNoPauseUntilItsReportIsStored(t *testing.T) {
 	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: readable, GatheredAt: resumed.Time(16)}
 	requireState(t, StateNotUploaded, evidence.BuildTimeline(stream.Times(0, 46)), stream.Time(30))
 }
+
+func TestPositionThatLeadsSeveralStoredPicturesProvesNoPause(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 24)
+	frames[19].CaptureTime = stream.Time(50)
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: footagetest.CollectSpans(frames), GatheredAt: stream.Time(60)}
+	timeline := evidence.BuildTimeline(stream.Times(10, 60))
+	requireState(t, StateSaved, timeline, stream.Time(22))
+	requireState(t, StateNotUploaded, timeline, stream.Time(30))
+}

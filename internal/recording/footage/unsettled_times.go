@@ -57,15 +57,16 @@ func listStepsEndingAfter(spans store.SpanSet, since media.Timestamp) (steps []m
 // listPositionTails returns the times that only positions cover before sequences that are missing or may still come. Positions can
 // overtake pictures, so the pictures of those times may be among these sequences.
 func listPositionTails(spans store.SpanSet) (tails []media.TimeRange) {
-	var tailStart media.Timestamp
+	var tail media.TimeRange
 	for i, span := range spans {
-		if span.HasVideo() {
-			tailStart = span.Video.End
-		} else if i == 0 || spans[i-1].Sequences.End != span.Sequences.Start {
-			tailStart = span.Time.Start
+		if i == 0 || spans[i-1].Sequences.End != span.Sequences.Start {
+			tail = span.Time
 		}
-		if tailStart < span.Time.End && (i == len(spans)-1 || spans[i+1].Sequences.Start != span.Sequences.End) {
-			tails = append(tails, media.TimeRange{Start: tailStart, End: span.Time.End})
+		if tail.End = max(tail.End, span.Time.End); span.HasVideo() {
+			tail.Start = span.Video.End
+		}
+		if tail.Start < tail.End && (i == len(spans)-1 || spans[i+1].Sequences.Start != span.Sequences.End) {
+			tails = append(tails, tail)
 		}
 	}
 	return tails
