@@ -152,8 +152,8 @@ type CameraFilter struct {
 	NeedsApproval bool
 	// AgentVersion matches the whole version. With a leading "!" it selects the agents that have reported any other.
 	AgentVersion string
-	// HasError selects cameras whose agent reports an error, and Error those with that text in one.
-	HasError   bool
+	// HasError selects the cameras whose agent reports an error, or the others, and Error those with that text in one.
+	HasError   *bool
 	Error      string
 	Management Management
 	// Settings has values of SettingsState, with commas between them.
@@ -185,7 +185,9 @@ func (filter CameraFilter) encode() url.Values {
 	setParameter(query, "spool_full", filter.SpoolFull)
 	setParameter(query, "needs_approval", filter.NeedsApproval)
 	setParameter(query, "agent_version", filter.AgentVersion)
-	setParameter(query, "has_error", filter.HasError)
+	if filter.HasError != nil {
+		query.Set("has_error", fmt.Sprint(*filter.HasError))
+	}
 	setParameter(query, "error", filter.Error)
 	setParameter(query, "management", filter.Management)
 	setParameter(query, "settings", filter.Settings)

@@ -36,7 +36,7 @@ In virtual time, with 30 ms each way:
 | 500 kB in either direction beside watched video on 1 Mbit/s | Every frame arrived live within 100 ms. |
 
 The first case uses 36% of the link. The owner's batches release a whole window at once, and the window is what the queue takes in 30 ms. That harness has no pacing at the node,
-which the real one has. A download is background work, so this was left.
+which the real one has. A download is background work, so this was left. Real agents on loopback fetched a release of 23 MB in about 14 s.
 
 The queue of a TLS connection holds 32 replies, and a burst of chunks would have displaced acks. The node therefore paces each camera at 16 chunks in 8 ms.
 
@@ -64,6 +64,11 @@ A node without a quorum refuses no key, so an agent that restarts between the co
 The call names the key and the spool that the calling node expects, or an owner with an outdated record could let a revoked device answer for the camera's new key.
 
 `TestKeyRenewalsAmongRandomFaults` adds renewals, committed up to 2 s late, to the deterministic simulation. 5,000 seeds had 20,463 renewals, 1,562 revocations, 334 restores and no violation.
+
+## The log
+
+The log is kept in the spool directory, because the lines before a crash are the ones that matter. Two first versions were wrong. It could take the 4 KiB that the spool frees for an alert on a full disk, so it
+now stays in memory below 4 MiB of free space. And it gave the administrator of one group the lines of the vehicle's cameras in other groups, which the agent now leaves out.
 
 ## Figures
 

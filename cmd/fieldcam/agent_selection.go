@@ -47,5 +47,10 @@ func refuseEmptyFilters(command *cobra.Command) error {
 			return errors.New("--" + name + " has no value")
 		}
 	}
+	for _, name := range []string{"spool-full", "needs-approval"} {
+		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "false" {
+			return errors.New("--" + name + "=false excludes no camera; leave it out")
+		}
+	}
 	return nil
 }

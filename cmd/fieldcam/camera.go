@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -74,7 +75,11 @@ func addCameraFilterFlags(command *cobra.Command, filter *client.CameraFilter) {
 	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")
 	flags.BoolVar(&filter.NeedsApproval, "needs-approval", false, "only cameras with a provisional device or withheld footage")
 	flags.StringVar(&filter.AgentVersion, "agent-version", "", "only agents of this `version`, or with a leading ! of any other")
-	flags.BoolVar(&filter.HasError, "has-error", false, "only cameras whose agent reports an error")
+	flags.BoolFunc("has-error", "only cameras whose agent reports an error, or with =false only the others", func(text string) error {
+		hasError, err := strconv.ParseBool(text)
+		filter.HasError = &hasError
+		return err
+	})
 	flags.StringVar(&filter.Error, "error", "", "only cameras whose agent reports an error that contains `text`")
 	addChoiceFlag(command, &filter.Management, "management", "only agents whose remote management is in this `state`", "supported", "unsupported", "gateway")
 	flags.StringVar(&filter.Settings, "settings", "", "only cameras whose remote settings are in these `states`, such as pending,undone")

@@ -41,9 +41,16 @@ func (l *eventLoop) startDiagnosis() (stop func(error)) {
 	l.config.Logger = slog.New(slog.NewMultiHandler(l.config.Logger.Handler(), copyLogger.Handler()))
 	l.management.HandleMethod(wire.MethodPrepareKey, prepareKey)
 	l.management.HandleMethod(wire.MethodConfirmKey, confirmKey)
-	l.management.HandleMethod(wire.MethodReadLog, func(_ context.Context, _ *camera, argument []byte) ([]byte, error) {
+	l.management.HandleMethod(wire.MethodReadLog, func(ctx context.Context, c *camera, argument []byte) ([]byte, error) {
+		var name string
+		if err := c.callWithCore(ctx, func(media.Instant) error {
+			name = c.config.Name
+			return nil
+		}); err != nil {
+			return nil, err
+		}
 		lineCount, _ := strconv.Atoi(string(argument))
-		return compressAnswer(log.ReadLines(lineCount))
+		return compressAnswer(log.ReadLines(name, lineCount))
 	})
 	l.management.HandleMethod(wire.MethodBuildReport, func(ctx context.Context, c *camera, _ []byte) ([]byte, error) {
 		return c.buildSupportReport(ctx, startedAt)

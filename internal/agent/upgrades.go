@@ -75,7 +75,7 @@ func (h *upgradeHost) publishState() {
 
 func (h *upgradeHost) ReportProgress(ctx context.Context, progress release.Progress) {
 	progress.Detail = string(diagnosis.Redact([]byte(progress.Detail))) // It may quote an error of another release.
-	_ = h.loop.callInLoop(ctx, func(media.Instant) error { // The Upgrader checks ctx.
+	_ = h.loop.callInLoop(ctx, func(media.Instant) error {              // The Upgrader checks ctx.
 		if h.report = nil; progress != (release.Progress{}) {
 			h.report = progress.Encode()
 		}

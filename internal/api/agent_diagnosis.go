@@ -98,7 +98,9 @@ func (s *Server) writeSupportReports(c *call) error {
 		if report.report != nil {
 			c.auditAccess(readAgentReportAction, report.agent.Camera, "")
 		}
-		archive.addReport(report)
+		if archive.addReport(report); archive.err == nil { // A proxy ends a response that is silent for a minute.
+			archive.err = errors.Join(archive.Flush(), http.NewResponseController(c.response).Flush())
+		}
 	}
 	archive.addFile("summary.txt", archive.summary.Bytes())
 	return errors.Join(archive.err, archive.Close())

@@ -67,6 +67,8 @@ func (c *call) selectAgents(selection client.AgentSelection) ([]selectedAgent, e
 		// An empty value, such as that of an unset shell variable, would select the whole fleet.
 		if query.values.Set(name, value); strings.TrimSpace(value) == "" {
 			query.reportProblem("the filter %q has no value", name)
+		} else if (name == "spool_full" || name == "needs_approval") && strings.TrimSpace(value) == "false" {
+			query.reportProblem("the filter %s=false excludes no camera; leave it out", name)
 		}
 	}
 	switch hasCameras, hasFilter := len(selection.Cameras) > 0, len(selection.Filter) > 0; {

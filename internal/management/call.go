@@ -30,7 +30,7 @@ var (
 	ErrUnsupported   = apierror.Errorf(apierror.Conflict, "the camera's agent is too old to be managed; upgrade it on the vehicle")
 	ErrUnapproved    = apierror.Errorf(apierror.Conflict, "the connected device is provisional, and cannot be managed until a supervisor approves it")
 	ErrRevoked       = apierror.Errorf(apierror.Conflict, "the camera's key is revoked")
-	ErrHolderChanged = apierror.Errorf(apierror.Conflict, "the camera's key or device was replaced during the request")
+	ErrHolderChanged = apierror.Errorf(apierror.Conflict, "another request has changed the camera's key or device meanwhile; repeat this one if it is still needed")
 )
 
 type call struct {

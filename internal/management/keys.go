@@ -58,13 +58,19 @@ func (s *Service) replaceKey(ctx context.Context, camera media.CameraID, rotatio
 	switch {
 	case errors.Is(err, record.ErrRevoked):
 		return false, ErrRevoked
-	case errors.Is(err, record.ErrHolderChanged):
+	case errors.Is(err, record.ErrHolderChanged) || isSuperseded(err):
 		return false, ErrHolderChanged
 	case err != nil:
 		return false, err
 	}
 	*rotation = Rotation{IsReplaced: true, IsPending: isPending, IsConfirmed: s.confirmKey(ctx, camera, prepared.PublicKey)}
 	return prepared.IsReused, nil
+}
+
+// isSuperseded reports whether another request has changed the camera's record since this one was made.
+func isSuperseded(err error) bool {
+	apiError, isAPIError := errors.AsType[*apierror.Error](err)
+	return isAPIError && apiError.Superseded
 }
 
 func (s *Service) confirmKey(ctx context.Context, camera media.CameraID, key wire.PublicKey) (isConfirmed bool) {

@@ -31,6 +31,7 @@ func TestDiagnosisAndKeyRotation(t *testing.T) {
 	api := newClient(t, cluster)
 	runConcurrently(t, map[string]func(*testing.T){
 		"logs and reports have no secret":              func(t *testing.T) { checkDiagnosis(t, api) },
+		"the commands select, print and fail":          func(t *testing.T) { checkFleetCommands(t, cluster, api) },
 		"the log outlives a crash":                     func(t *testing.T) { checkCrashLog(t, api) },
 		"a rotation locks out a copy of the device":    func(t *testing.T) { checkRotation(t, api) },
 		"kills during rotations lock nobody out":       func(t *testing.T) { checkKilledRotations(t, api) },
@@ -127,11 +128,38 @@ func checkDiagnosis(t *testing.T, api *client.Client) {
 
 	for _, selection := range []client.AgentSelection{
 		{}, {All: true, Cameras: []client.CameraID{c.id}}, {Filter: map[string]string{"group": ""}}, {Filter: map[string]string{"grup": "a"}},
-		{Filter: map[string]string{"state": "asleep"}}, {Filter: map[string]string{"limit": "1"}},
+		{Filter: map[string]string{"state": "asleep"}}, {Filter: map[string]string{"limit": "1"}}, {Filter: map[string]string{"spool_full": "false"}},
 	} {
 		_, err := api.RotateAgentKeys(t.Context(), selection)
 		assert.True(t, apierror.HasCode(err, apierror.Invalid), "%+v: %v", selection, err)
 	}
+}
+
+func checkFleetCommands(t *testing.T, cluster *localcluster.Cluster, api *client.Client) {
+	c, _ := startUnit(t, api)
+	c.fetchLog("connected")
+	name := path.Base(t.Name())
+	require.NoError(t, os.WriteFile(c.joinPath("ca.pem"), cluster.AuthorityPEM, 0o600))
+	waitForOutput := func(expected string, isSuccess bool, arguments ...string) {
+		t.Helper()
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			command := exec.Command(clustertest.BuildClientBinary(t), append([]string{"fleet"}, arguments...)...)
+			command.Dir, command.Env = t.TempDir(), []string{
+				"XDG_CONFIG_HOME=" + c.directory, "FIELDCAM_CA_FILE=" + c.joinPath("ca.pem"), "FIELDCAM_TOKEN=" + cluster.ClientConfig().Token,
+				"FIELDCAM_SERVER=" + cluster.Nodes()[0].BaseURL,
+			}
+			output, err := command.CombinedOutput()
+			assert.Equal(collect, isSuccess, err == nil, "%v", err)
+			assert.Regexp(collect, expected, string(output))
+		}, waitTimeout, pollInterval)
+	}
+	waitForOutput(name+".*supported", true, "list", "--search", name, "--has-error=false")
+	waitForOutput(`^time=.*\n$`, true, "logs", name, "--lines", "1")
+	waitForOutput(`Wrote fieldcam-support-.*zip.*\n$`, true, "report", name)
+	waitForOutput(name+" +rotated", true, "rotate-keys", "--search", name, "--has-error=false")
+	waitForOutput("no camera in your groups matches", false, "rotate-keys", "--search", name, "--has-error")
+	waitForOutput("exactly one way", false, "rotate-keys")
+	waitForOutput("excludes no camera", false, "rotate-keys", "--search", name, "--spool-full=false")
 }
 
 func checkCrashLog(t *testing.T, api *client.Client) {

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/google/renameio/v2"
@@ -35,6 +36,9 @@ const (
 
 // argumentPattern matches the arguments in a line of a stack trace, which may be the bytes of a key.
 var argumentPattern = regexp.MustCompile(`(?m)\([{}0-9a-fx?_,. ]+\)$`)
+
+// cameraPattern matches a line of slog.TextHandler whose first attribute names a camera of a vehicle file.
+var cameraPattern = regexp.MustCompile(`^time=\S+ level=\S+ msg=(?:"(?:[^"\\]|\\.)*"|\S+) name=("(?:[^"\\]|\\.)*"|\S+)`)
 
 // Log is an io.Writer of whole lines.
 type Log struct {
@@ -68,16 +72,20 @@ func selectLastBytes(text []byte) []byte {
 	return text
 }
 
-// ReadLines returns the last lineCount lines, or with zero all, without secrets.
-func (l *Log) ReadLines(lineCount int) []byte {
+// ReadLines returns the last lineCount lines, or with zero all, without secrets. It leaves out those of the vehicle's cameras
+// other than cameraName, which may be in groups that the reader lacks.
+func (l *Log) ReadLines(cameraName string, lineCount int) []byte {
 	l.mutex.Lock()
 	text := selectLastBytes(l.text) // Write changes none of these bytes.
 	l.mutex.Unlock()
-	start := len(text) - 1
-	for count := 0; start >= 0 && (lineCount == 0 || count < lineCount); count++ {
-		start = bytes.LastIndexByte(text[:start], '\n')
+	lines := slices.DeleteFunc(slices.Collect(bytes.Lines(text)), func(line []byte) bool {
+		match := cameraPattern.FindSubmatch(line)
+		return match != nil && string(match[1]) != cameraName && string(match[1]) != strconv.Quote(cameraName)
+	})
+	if lineCount > 0 {
+		lines = lines[max(len(lines)-lineCount, 0):]
 	}
-	return Redact(text[start+1:])
+	return Redact(bytes.Join(lines, nil))
 }
 
 // Persist puts what earlier runs have left in directory before this run's lines, and then saves each line there until ctx ends. From

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,11 +23,22 @@ func persistOnce(log *Log, directory string) {
 
 func TestLogReturnsItsLastLines(t *testing.T) {
 	log := NewLog()
-	assert.Empty(t, log.ReadLines(0))
+	assert.Empty(t, log.ReadLines("", 0))
 	fmt.Fprint(log, "a\n\nb\nc\n")
 	for lineCount, expected := range map[int]string{0: "a\n\nb\nc\n", 1: "c\n", 3: "\nb\nc\n", 9: "a\n\nb\nc\n"} {
-		assert.Equal(t, expected, string(log.ReadLines(lineCount)))
+		assert.Equal(t, expected, string(log.ReadLines("", lineCount)))
 	}
+}
+
+func TestLogOfACameraLacksTheLinesOfOthers(t *testing.T) {
+	log := NewLog()
+	logger := slog.New(slog.NewTextHandler(log, nil))
+	logger.Info("shared line with name=cabin")
+	for _, name := range []string{"front", "front left", "cabin"} {
+		logger.With("name", name).Info(`a "quoted" message`, "own", name)
+	}
+	assert.Regexp(t, `^.*shared line.*\n.*own=front\n$`, string(log.ReadLines("front", 0)))
+	assert.Regexp(t, `^.*own="front left"\n$`, string(log.ReadLines("front left", 1)))
 }
 
 func TestLogStaysWithinItsLimitAcrossRuns(t *testing.T) {
@@ -47,7 +59,7 @@ func TestLogStaysWithinItsLimitAcrossRuns(t *testing.T) {
 	}
 	log := NewLog()
 	persistOnce(log, directory)
-	text := string(log.ReadLines(0))
+	text := string(log.ReadLines("", 0))
 	require.InDelta(t, maxLogSize, len(text), 30)
 	lines := strings.Split(strings.TrimSpace(text), "\n")
 	for index, line := range lines {
@@ -62,14 +74,14 @@ func TestNextRunHasTheLinesOfTheLauncher(t *testing.T) {
 	fmt.Fprintln(SavedLog(directory), "launcher")
 	fmt.Fprintln(second, "second run")
 	persistOnce(second, directory)
-	assert.Equal(t, "first run\nlauncher\nsecond run\n", string(second.ReadLines(0)))
+	assert.Equal(t, "first run\nlauncher\nsecond run\n", string(second.ReadLines("", 0)))
 }
 
 func TestLogWorksWithoutItsDiskAndCatchesUp(t *testing.T) {
 	directory, log := filepath.Join(t.TempDir(), "absent"), NewLog()
 	fmt.Fprintln(log, "first")
 	persistOnce(log, directory)
-	require.Equal(t, "first\n", string(log.ReadLines(0)))
+	require.Equal(t, "first\n", string(log.ReadLines("", 0)))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	fmt.Fprintln(log, "second")
 	log.saveLines(filepath.Join(directory, logFileName))
@@ -83,7 +95,7 @@ func TestCrashIsLoggedOnceWithoutArguments(t *testing.T) {
 	for range 2 {
 		log := NewLog()
 		persistOnce(log, directory)
-		assert.Equal(t, "The agent crashed:\npanic: nil map\n\ngoroutine 1 [running]:\nmain.(*camera).useKey(...)\n\t/src/main.go:9 +0x1d\n", string(log.ReadLines(0)))
+		assert.Equal(t, "The agent crashed:\npanic: nil map\n\ngoroutine 1 [running]:\nmain.(*camera).useKey(...)\n\t/src/main.go:9 +0x1d\n", string(log.ReadLines("", 0)))
 	}
 }
 

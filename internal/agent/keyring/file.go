@@ -103,8 +103,12 @@ func replaceFile(fileSystem vfs.FS, directory, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if osFile, hasMode := file.(interface{ Chmod(fs.FileMode) error }); hasMode {
+		_ = osFile.Chmod(0o600) // FAT has no modes, and the content is encrypted.
+	}
 	_, err = file.Write(append([]byte(nil), data...)) // A vfs.File may modify the bytes.
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		_ = fileSystem.Remove(path + ".new") // The next save replaces it.
 		return err
 	}
 	if err := fileSystem.Rename(path+".new", path); err != nil {

@@ -47,6 +47,9 @@ func TestRingNeedsTheConfiguredKeyAndOneIntactFile(t *testing.T) {
 	require.ErrorIs(t, err, ErrOtherKey)
 
 	path := filepath.Join(directory, fileNames[0])
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o600), info.Mode())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NotContains(t, string(data), string(ring.Pending[:]))
