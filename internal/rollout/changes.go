@@ -116,8 +116,12 @@ func (s *Service) StartRollout(ctx context.Context, request client.NewRollout, c
 	}
 	err := s.commitPlan(ctx, func() ([]control.Op, error) {
 		files, err := s.findRelease(request.Version)
+		rows := s.listRows()
+		if len(rows) > 0 { // The start times order the rollouts, and two nodes' clocks may differ.
+			rollout.StartedAt = max(now, rows[len(rows)-1].Value.StartedAt+1)
+		}
 		ops := []control.Op{rolloutSchema.PutOp(id, rollout).IfRevision(0), control.Check(releaseSchema.Key(request.Version), files.Revision)}
-		if rows := s.listRows(); err == nil && len(rows) >= maxRolloutCount {
+		if err == nil && len(rows) >= maxRolloutCount {
 			index := slices.IndexFunc(rows, func(row control.Row[record]) bool { return row.Value.hasEnded() })
 			if index < 0 {
 				return nil, apierror.Errorf(apierror.Conflict, "the limit of %d rollouts have not ended; cancel one first", maxRolloutCount)
