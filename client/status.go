@@ -29,6 +29,7 @@ const (
 	AlarmGatewayCopied  AlarmKind = "gateway_copied" // Only administrators get it.
 	AlarmCamerasOffline AlarmKind = "cameras_offline"
 	AlarmWebhookFailing AlarmKind = "webhook_failing" // Only administrators of all groups get it.
+	AlarmRolloutStopped AlarmKind = "rollout_stopped" // Only administrators of all groups get it.
 	AlarmModemBudget    AlarmKind = "modem_budget"    // Only administrators get it.
 
 	AlarmQuarantine       AlarmKind = "quarantine"

@@ -50,6 +50,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Events are not reaching a webhook."}
+      - alert: FieldcamRolloutStopped
+        expr: max(fieldcam_api_alarm{kind="rollout_stopped"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: "An upgrade of agents has stopped because of failures."}
       - alert: FieldcamNodeDegraded
         expr: max(fieldcam_api_alarm{kind="node_degraded"}) == 1
         for: 1m

@@ -2590,6 +2590,7 @@ components:
             - gateway_copied
             - cameras_offline
             - webhook_failing
+            - rollout_stopped
             - quarantine
             - cluster_split
             - unapplied_changes

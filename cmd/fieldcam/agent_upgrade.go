@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +49,11 @@ func (f *agentFlags) runNewestRelease(ctx context.Context) error {
 	err := upgrade.Run(ctx, upgrade.Config{
 		SpoolDirectory: f.SpoolDirectory, KeyFile: f.releaseKeyFile, Version: release.Version(version),
 		NewestReadableSpoolFormat: spool.NewestReadableFormat, Arguments: os.Args[1:], ReloadSignals: f.ReloadSignals,
-		Logger:           slog.New(slog.NewMultiHandler(f.Logger.Handler(), slog.NewTextHandler(diagnosis.SavedLog(f.SpoolDirectory), nil))),
+		Logger: slog.New(slog.NewMultiHandler(f.Logger.Handler(), slog.NewTextHandler(diagnosis.SavedLog(f.SpoolDirectory), nil))),
+		ReleaseMemory: func() {
+			debug.FreeOSMemory()
+			_ = agent.ReduceMemory() // The first call has logged any error.
+		},
 		ReadCrashSummary: func() string { return diagnosis.ReadCrashSummary(f.SpoolDirectory) },
 	}, runAgent)
 	if exit, ok := errors.AsType[upgrade.ExitError](err); ok {

@@ -109,7 +109,9 @@ func (c *camera) addHealth(now media.Instant, health *upgrade.Health) {
 		if status.ReceivingVideo && status.SpoolError == "" && (now < c.upgrade.acknowledgedUntil || status.Upload.Deferral != 0) {
 			level = upgrade.LevelStreaming
 		}
-		health.IsInUse = health.IsInUse || c.core.IsWatched() || status.Speaker != ""
+		if c.core.IsWatched() || status.Speaker != "" {
+			health.IsInUse, health.IsStreamInUse = true, health.IsStreamInUse || level == upgrade.LevelStreaming
+		}
 		health.HasUnmeteredLink = health.HasUnmeteredLink || c.core.HasUnmeteredPath()
 	}
 	health.Levels[status.Camera] = level

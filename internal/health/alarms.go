@@ -35,7 +35,7 @@ var AlarmKinds = []client.AlarmKind{
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
 	client.AlarmArchiveComparisonOverdue, client.AlarmNoIndexNode, client.AlarmModemBudget, client.AlarmGatewayDown, client.AlarmLinkCut,
-	client.AlarmGatewayCopied, client.AlarmCamerasOffline, client.AlarmWebhookFailing,
+	client.AlarmGatewayCopied, client.AlarmCamerasOffline, client.AlarmWebhookFailing, client.AlarmRolloutStopped,
 	client.AlarmQuarantine, client.AlarmClusterSplit, client.AlarmUnappliedChanges,
 }
 
@@ -50,7 +50,7 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 // ListAlarms returns the alarms for a user with grant.
 func (m *Monitor) ListAlarms(state *State, grant auth.Grant) []client.Alarm {
 	alarms := append(m.computeAlarms(grant.Role, state, m.config.Recording.ListRetention()), m.listGatewayAlarms(grant.Role)...)
-	alarms = append(alarms, listOverviewAlarms(state.Overview, grant)...)
+	alarms = append(append(alarms, listOverviewAlarms(state.Overview, grant)...), m.listRolloutAlarms(grant)...)
 	return append(append(alarms, m.listShortageAlarms(state, grant.Role)...), m.listBudgetAlarms(state.Overview, grant)...)
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	IsQuarantined         func() bool
 	GetSplitNode          func() string
 	CountUnappliedChanges func() int
+	// ListStoppedRollouts returns their IDs. It may be nil.
+	ListStoppedRollouts func() []string
 	// Health returns what this node reports in its heartbeats.
 	Health    func() mesh.Health
 	Fleet     *fleet.Registry

@@ -33,12 +33,12 @@ func (n *node) buildAPI() error {
 	unappliedChanges := restore.NewUnappliedChanges(n.cluster.Store())
 	n.addCleanup(unappliedChanges.Close)
 	n.events = ingest.EventRecorder{Log: auditLog, Fleet: n.fleet, NodeName: n.settings.Name, Now: n.readClusterTime}
-	gateways := n.buildGateways()
+	gateways, rollouts := n.buildGateways(), n.buildRollouts(auditLog)
 	n.health = health.New(health.Config{
 		Mesh: n.mesh, Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum, DescribeRecovery: n.cluster.DescribeRecovery, Health: n.getHealth,
 		Fleet: n.fleet, Recording: n.recording, Directory: n.directory, Gateways: gateways, ListShortages: n.shortage.ListShortages,
 		IsQuarantined: n.cluster.IsQuarantined, GetSplitNode: n.cluster.GetSplitNode, CountUnappliedChanges: unappliedChanges.Count,
-		Logger: n.logger, Registerer: n.registry,
+		ListStoppedRollouts: rollouts.ListStopped, Logger: n.logger, Registerer: n.registry,
 	})
 	whepServer, err := n.buildWHEP()
 	if err != nil {
@@ -74,7 +74,7 @@ func (n *node) buildAPI() error {
 		Directory:          n.directory,
 		Gateways:           gateways,
 		Webhooks:           n.webhooks,
-		Rollouts:           n.buildRollouts(auditLog),
+		Rollouts:           rollouts,
 		Monitor:            n.health,
 		Talk:               n.buildTalk(auditLog),
 		Management:         n.management,

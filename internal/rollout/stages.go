@@ -117,6 +117,16 @@ func (s *Service) ListRollouts() []client.Rollout {
 	return rollouts
 }
 
+// ListStopped returns the IDs of the rollouts that have stopped themselves.
+func (s *Service) ListStopped() (ids []string) {
+	for _, row := range s.rollouts.Rows() {
+		if row.Value.State == client.RolloutStopped {
+			ids = append(ids, row.Name)
+		}
+	}
+	return ids
+}
+
 // ListCameras returns the cameras of a rollout that are in phase, or all for "". The failed ones come first.
 func (s *Service) ListCameras(id string, phase client.UpgradePhase) ([]client.RolloutCamera, error) {
 	row, err := s.findRollout(id)

@@ -52,6 +52,10 @@ func (f *fixture) checkBadReleases(stages string, firstStageSize int) {
 			require.Zero(t, rollout.Counts[client.UpgradeTrial]+rollout.Counts[client.UpgradeUpgraded])
 		})
 		f.requireFailure("fleet upgrade status --wait", bad.reason)
+		f.waitUntil(func(t *assert.CollectT) {
+			output, _ := f.tryCommand("status") // It fails while there is an alarm.
+			require.Contains(t, output, "too many agents failed: "+id)
+		})
 		f.requireFailure("release delete "+newVersion, "cancel that first")
 		f.runCommand("fleet upgrade cancel " + id)
 		f.runCommand("release delete " + newVersion)

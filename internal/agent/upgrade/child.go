@@ -102,13 +102,13 @@ type trialClock struct {
 
 // addReport reports whether the release has passed.
 func (c *trialClock) addReport(health Health) bool {
-	if c.isInUse = health.IsInUse; health.Levels.isAtLeast(c.trial.Baseline) {
+	if c.isInUse = health.IsStreamInUse; health.Levels.isAtLeast(c.trial.Baseline) {
 		c.streamed, c.silence = c.streamed+reportInterval, 0
 	}
 	return c.streamed >= c.trial.Offer.GetTrialDuration() && c.silence == 0
 }
 
-// addTick reports whether the release must stop. It keeps running while someone uses one of its other cameras.
+// addTick reports whether the release must stop. It keeps running while someone uses one of its cameras that does stream.
 func (c *trialClock) addTick() bool {
 	wasInUse := c.isInUse
 	c.isInUse, c.silence = false, c.silence+2*reportInterval
@@ -129,6 +129,7 @@ func (l *launcher) superviseChild(ctx context.Context, version release.Version) 
 		}
 		return childExit{code: exitCodePanic, reason: err.Error()}
 	}
+	l.config.ReleaseMemory()
 	reports, reason := make(chan Health), ""
 	go func() {
 		defer close(reports)

@@ -43,15 +43,7 @@ func (u *Upgrader) prepareRelease(ctx context.Context, offer release.Offer) erro
 	}
 	stored, _ := os.ReadFile(u.store.getPath(offer.Version, headerFileName)) // An unreadable header is replaced.
 	if !bytes.Equal(stored, header.Encoded) {
-		directory := u.store.getPath(offer.Version, "")
-		err := errors.Join(u.store.createDirectory(u.store.directory), os.RemoveAll(directory))
-		if err == nil {
-			err = errors.Join(u.store.removeUnused(u.state, ""), u.store.createDirectory(directory))
-		}
-		if err == nil {
-			err = writeFile(u.store.getPath(offer.Version, headerFileName), header.Encoded)
-		}
-		if err != nil {
+		if err := u.store.beginRelease(u.state, header); err != nil {
 			return err
 		}
 	}

@@ -75,7 +75,8 @@ func (a fakeAgent) runProcess() int {
 	signal.Notify(reloadSignals, syscall.SIGHUP)
 	err := Run(ctx, Config{
 		SpoolDirectory: a.directory, KeyFile: filepath.Join(a.directory, "release.pub"), Version: a.version, NewestReadableSpoolFormat: 3,
-		Arguments: os.Args[1:], ReloadSignals: reloadSignals, Logger: slog.Default(), ReadCrashSummary: func() string { return "panic: a defect" },
+		Arguments: os.Args[1:], ReloadSignals: reloadSignals, Logger: slog.Default(),
+		ReleaseMemory: func() {}, ReadCrashSummary: func() string { return "panic: a defect" },
 	}, func(upgrader *Upgrader) error { return a.runAgent(ctx, upgrader, reloadSignals) })
 	if exit, ok := errors.AsType[ExitError](err); ok {
 		return exit.Code

@@ -32,7 +32,9 @@ func (l Levels) isAtLeast(baseline Levels) (isAnyConnected bool) {
 type Health struct {
 	Levels Levels `json:"levels"`
 	// IsInUse is set while a connected camera is watched, or has an open alert or a talk.
-	IsInUse bool `json:"in_use,omitempty"`
+	IsInUse bool `json:"-"`
+	// IsStreamInUse is set if such a camera also streams.
+	IsStreamInUse bool `json:"stream_in_use,omitempty"`
 	// Obstacle says why the agent must not stop now, if there is a further reason.
 	Obstacle         string `json:"-"`
 	HasUnmeteredLink bool   `json:"-"`

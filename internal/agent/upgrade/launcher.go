@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
@@ -43,7 +42,9 @@ type Config struct {
 	ReloadSignals <-chan os.Signal
 	// ReadCrashSummary says why the latest run of the agent crashed, or returns "".
 	ReadCrashSummary func() string
-	Logger           *slog.Logger
+	// ReleaseMemory is called when a child has started, since the launcher may then wait for months.
+	ReleaseMemory func()
+	Logger        *slog.Logger
 }
 
 // ExitError says that this process must exit with Code. Its reason has already been printed.
@@ -67,7 +68,6 @@ func Run(ctx context.Context, config Config, runAgent func(*Upgrader) error) err
 			err = l.runRelease(ctx, version)
 		} else {
 			err = runAgent(newUpgrader(config, files, nil))
-			debug.FreeOSMemory() // This process may now wait for a child for months.
 		}
 		if !errors.Is(err, ErrSwitch) {
 			return err
@@ -140,7 +140,7 @@ func (l *launcher) dropSuperseded() {
 }
 
 func (l *launcher) removeUnused() {
-	if err := l.store.removeUnused(l.state, ""); err != nil {
+	if err := l.store.removeUnused(l.state); err != nil {
 		l.config.Logger.Warn("cannot delete an unused release", "error", err)
 	}
 }

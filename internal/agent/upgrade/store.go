@@ -128,9 +128,27 @@ func (s *store) writeState(next state) error {
 	return err
 }
 
-// removeUnused deletes all that current does not name, except the release of the version other.
-func (s *store) removeUnused(current state, other release.Version) error {
-	used := append(slices.Clone(current.Installed), stateFileName, other)
+// beginRelease replaces any other download by a directory that has only header.
+func (s *store) beginRelease(current state, header release.Header) error {
+	err := s.createDirectory(s.directory)
+	if err == nil {
+		err = errors.Join(s.removeUnused(current), os.RemoveAll(s.getPath(header.Version, "")))
+	}
+	if err == nil {
+		err = s.createDirectory(s.getPath(header.Version, ""))
+	}
+	if err == nil {
+		err = writeFile(s.getPath(header.Version, headerFileName), header.Encoded)
+	}
+	return err
+}
+
+// removeUnused deletes all that current does not name.
+func (s *store) removeUnused(current state) error {
+	if err := s.acquireLock(); err != nil {
+		return err
+	}
+	used := append(slices.Clone(current.Installed), stateFileName)
 	if current.Trial != nil {
 		used = append(used, current.Trial.Offer.Version)
 	}

@@ -241,7 +241,7 @@ func TestATrialAddsUpItsStreamingAndEndsOnlyAfterUnbrokenSilence(t *testing.T) {
 		require.Equal(t, report == 60, clock.addReport(streaming))
 	}
 	for range 100 {
-		clock.addReport(Health{Levels: Levels{1: LevelStreaming, 2: LevelOffline}, IsInUse: true})
+		clock.addReport(Health{Levels: Levels{1: LevelStreaming, 2: LevelOffline}, IsStreamInUse: true})
 		require.False(t, clock.addTick(), "the other camera is watched")
 	}
 	require.True(t, clock.addTick())

@@ -162,7 +162,7 @@ func (u *Upgrader) reportError(ctx context.Context, offer release.Offer, err err
 	}
 	if phase == release.PhaseFailed {
 		u.state.finish(offer, phase, err.Error())
-		if err := errors.Join(u.store.writeState(u.state), u.store.removeUnused(u.state, "")); err != nil {
+		if err := errors.Join(u.store.writeState(u.state), u.store.removeUnused(u.state)); err != nil {
 			u.config.Logger.Error("cannot save the state of the releases", "error", err)
 		}
 	}
