@@ -160,6 +160,9 @@ func signExecutable(path string, statedVersion release.Version, key minisign.Pri
 	if err == nil {
 		err = writeFileAtomically(path+".release", writeBytes(file))
 	}
+	if err == nil {
+		err = os.Chmod(path+".release", 0o644)
+	}
 	if err != nil {
 		return release.Header{}, err
 	}

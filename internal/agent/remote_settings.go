@@ -125,9 +125,18 @@ func (r *remoteSettings) loadVehicle(local config.Vehicle, apply func(config.Veh
 	}
 	err := r.manager.Load(readClock(), local, cameras, apply)
 	if err == nil {
+		r.mutex.Lock()
 		r.local = local
+		r.mutex.Unlock()
 	}
 	return err
+}
+
+// getLocal returns the vehicle's own configuration as it was last loaded. Any goroutine may call it.
+func (r *remoteSettings) getLocal() config.Vehicle {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.local
 }
 
 func (r *remoteSettings) queueDocument(c *camera, _ media.Instant, revision uint64, data []byte) {

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/agent/diagnosis"
+	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/agent/upgrade"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/release"
@@ -104,9 +106,13 @@ func (h *upgradeHost) ReadHealth(ctx context.Context) (upgrade.Health, error) {
 
 func (c *camera) addHealth(now media.Instant, health *upgrade.Health) {
 	status, level := c.buildStatus(now), upgrade.LevelOffline
+	isRecording := status.ReceivingVideo && status.SpoolError == ""
+	if !isRecording {
+		health.NotRecording = append(health.NotRecording, status.Camera)
+	}
 	if status.Connected {
 		level = upgrade.LevelConnected
-		if status.ReceivingVideo && status.SpoolError == "" && (now < c.upgrade.acknowledgedUntil || status.Upload.Deferral != 0) {
+		if isRecording && (now < c.upgrade.acknowledgedUntil || status.Upload.Deferral != 0) {
 			level = upgrade.LevelStreaming
 		}
 		if c.core.IsWatched() || status.Speaker != "" {
@@ -123,29 +129,52 @@ func (c *camera) addHealth(now media.Instant, health *upgrade.Health) {
 	}
 }
 
-func (h *upgradeHost) CheckRestartable(ctx context.Context) error {
-	locations := make(chan []string, 1)
-	err := h.loop.callInLoop(ctx, func(media.Instant) error {
-		var once []string
+// listSources returns the sources in effect. With isWorkingOnly, it omits those of the cameras that have no video.
+func (h *upgradeHost) listSources(ctx context.Context, isWorkingOnly bool) ([]source.Config, error) {
+	var sources []source.Config
+	err := h.loop.callInLoop(ctx, func(now media.Instant) error {
 		for _, c := range h.loop.cameras {
-			if !c.config.Loop {
-				once = append(once, c.config.Source, c.config.LowSource)
+			if !isWorkingOnly || now < c.videoUntil {
+				sources = append(sources, source.Config{Location: c.config.Source, Loop: c.config.Loop})
+			}
+			if !isWorkingOnly {
+				sources = append(sources, source.Config{Location: c.config.LowSource, Loop: c.config.Loop})
 			}
 		}
-		locations <- once
 		return nil
 	})
-	if err != nil {
-		return err
+	if err != nil { // The loop may still be writing sources.
+		return nil, err
 	}
-	for _, location := range <-locations {
-		if location == "-" {
+	return sources, nil
+}
+
+func (h *upgradeHost) CheckRestartable(ctx context.Context) error {
+	sources, err := h.listSources(ctx, false)
+	for _, settings := range sources {
+		if settings.Location == "-" {
 			return errors.New("a source is standard input, which a new process cannot continue; use a named pipe")
-		} else if info, err := os.Stat(location); err == nil && info.Mode().IsRegular() {
+		} else if info, err := os.Stat(settings.Location); err == nil && info.Mode().IsRegular() && !settings.Loop {
 			return errors.New("a source is a file, which a new process would record again")
 		}
 	}
-	return nil
+	return err
+}
+
+func (h *upgradeHost) CheckConfiguration(ctx context.Context) error {
+	stored, err := h.loop.config.LoadVehicle()
+	if err != nil {
+		return fmt.Errorf("the agent could not start again: %w", err)
+	} else if !reflect.DeepEqual(stored, h.loop.remote.getLocal()) {
+		return errors.New("the vehicle's file or key has changed since it was loaded; reload the agent, or undo the change")
+	}
+	sources, err := h.listSources(ctx, true)
+	for _, settings := range sources {
+		if err := source.CheckLocation(settings); err != nil {
+			return fmt.Errorf("the agent could not start again: %w", err)
+		}
+	}
+	return err
 }
 
 func (h *upgradeHost) Download(ctx context.Context, version release.Version, offset int64, allowsMetered bool, output io.Writer) error {

@@ -81,7 +81,7 @@ func (s *Server) startRollout(c *call, request client.NewRollout) (result client
 			request.Version, result.CurrentCount, result.UnsupportedCount)
 	}
 	candidates := convertSlice(agents, func(agent selectedAgent) rollout.Candidate {
-		return rollout.Candidate{ID: agent.ID, IsConnected: agent.Description.State.IsConnected(), LastContact: agent.Description.LastContact}
+		return rollout.Candidate{ID: agent.ID, State: agent.Description.State, LastContact: agent.Description.LastContact}
 	})
 	if result.Rollout, err = s.Rollouts.StartRollout(c.ctx, request, candidates, c.principal.Name); err == nil {
 		detail := rollout.FormatRollout(result.Rollout)

@@ -29,20 +29,22 @@ var defaultStagePercents = []int{1, 10, 50, 100}
 // Candidate is a camera that a new rollout upgrades.
 type Candidate struct {
 	ID          media.CameraID
-	IsConnected bool
+	State       client.CameraState
 	LastContact media.Timestamp
 }
 
-// orderCandidates puts the cameras first that can answer soonest. Equal ones are shuffled, so a stage samples all groups and devices.
+// orderCandidates puts the cameras first that can finish a trial soonest. Equal ones are shuffled, so a stage samples all groups and devices.
 func orderCandidates(candidates []Candidate, now media.Timestamp) (cameras []media.CameraID) {
 	getRank := func(candidate Candidate) int {
 		switch {
-		case candidate.IsConnected:
+		case candidate.State == client.CameraLive || candidate.State == client.CameraStandby:
 			return 0
-		case now.Sub(candidate.LastContact) < recentContactAge:
+		case candidate.State.IsConnected():
 			return 1
+		case now.Sub(candidate.LastContact) < recentContactAge:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(getRank(a), getRank(b)) })

@@ -83,6 +83,8 @@ func (r *record) classifyCamera(observed Observation) (client.UpgradePhase, stri
 	switch {
 	case isAnswer && (progress.Phase.IsFinal() || observed.Obstacle == "") && slices.Contains(client.ListUpgradePhases(), client.UpgradePhase(progress.Phase)):
 		return client.UpgradePhase(progress.Phase), progress.Detail
+	case observed.Version == r.Version && progress.Version != "" && progress.Version != r.Version: // It follows another offer only after its trial.
+		return client.UpgradeUpgraded, ""
 	case observed.Obstacle != "":
 		return client.UpgradeSkipped, observed.Obstacle
 	case observed.Version.IsNewerThan(r.Version):

@@ -122,11 +122,11 @@ func (c *testCluster) listHolders(file []byte) (indexes []int) {
 	return indexes
 }
 
-// startRollout selects the cameras 1 to cameraCount, of which those with even IDs are connected.
+// startRollout selects the cameras 1 to cameraCount, of which those with even IDs have video.
 func (c *testCluster) startRollout(cameraCount int, percents ...int) string {
 	candidates := make([]Candidate, cameraCount)
 	for index := range candidates {
-		candidates[index] = Candidate{ID: media.CameraID(index + 1), IsConnected: index%2 == 1}
+		candidates[index] = Candidate{ID: media.CameraID(index + 1), State: []client.CameraState{client.CameraNoVideo, client.CameraLive}[index%2]}
 	}
 	started, err := c.services[0].StartRollout(c.t.Context(), client.NewRollout{Version: testVersion, StagePercents: percents}, candidates, "admin")
 	require.NoError(c.t, err)
@@ -202,7 +202,7 @@ func TestStagesAdvanceStopAndComplete(t *testing.T) {
 		id, service := c.startRollout(100, 10, 40), c.services[1]
 		first := c.listOffered()
 		require.Len(t, first, 10)
-		require.False(t, slices.ContainsFunc(first, func(camera media.CameraID) bool { return camera%2 == 1 }), "an offline camera is in the first stage")
+		require.False(t, slices.ContainsFunc(first, func(camera media.CameraID) bool { return camera%2 == 1 }), "a camera without video is in the first stage")
 		_, _, _, err := service.OpenFile(1, release.FormatFileName(testVersion, "linux-arm"))
 		require.ErrorContains(t, err, "not offered")
 
@@ -237,9 +237,11 @@ func TestStagesAdvanceStopAndComplete(t *testing.T) {
 	})
 }
 
-func TestAVersionWithoutAReportDoesNotCountAsUpgraded(t *testing.T) {
+func TestAVersionCountsAsUpgradedOnlyWithAReport(t *testing.T) {
 	phase, _ := (&record{Version: testVersion}).classifyCamera(Observation{Version: testVersion})
 	require.Equal(t, client.UpgradePending, phase)
+	phase, _ = (&record{Version: testVersion}).classifyCamera(Observation{Version: testVersion, Progress: release.Progress{Version: "1.0.0", Phase: release.PhaseSkipped}})
+	require.Equal(t, client.UpgradeUpgraded, phase)
 }
 
 func TestTheLatestRolloutHasACameraAndOnlyEndedOnesAreReplaced(t *testing.T) {

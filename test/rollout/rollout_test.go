@@ -34,6 +34,20 @@ func TestAgentsAreUpgradedThroughKillsAndTheLossOfANode(t *testing.T) {
 	f.requireCompleteRecordings()
 }
 
+func TestAnAgentThatCouldNotStartAgainDoesNotSwitch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	keyFile := f.vehicles[0].joinPath("key")
+	require.NoError(t, os.Rename(keyFile, keyFile+".moved"))
+	f.runCommand("release add " + f.writeScriptRelease(newVersion, "publisher", ""))
+	f.startRollout("--all --allow-metered")
+	f.waitForRollout(func(t *assert.CollectT, _ client.Rollout, cameras []client.RolloutCamera) {
+		require.Contains(t, cameras[0].Detail, "the agent could not start again")
+	})
+	require.NoError(t, os.Rename(keyFile+".moved", keyFile))
+	f.waitUntilStreaming(newVersion)
+}
+
 func (f *fixture) checkBadReleases(stages string, firstStageSize int) {
 	f.runCommand("release add " + f.writeScriptRelease("0.0.1", "publisher", ""))
 	f.requireFailure("fleet upgrade start 0.0.1 --all", "run it or a newer one")

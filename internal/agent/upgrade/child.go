@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/release"
 )
 
@@ -25,19 +26,16 @@ const (
 	launcherVariable = "FIELDCAM_LAUNCHER"
 	pipeDescriptor   = 3
 	reportInterval   = 500 * time.Millisecond
+	tickInterval     = 2 * reportInterval
 	exitCodeSwitch   = 75
 	// exitCodePanic is that of the Go runtime.
 	exitCodePanic = 2
 	// stopTimeout is how long a child may take to sync its spool before it is killed.
 	stopTimeout = 30 * time.Second
-	// minSilenceTimeout covers the start of a source and a handshake over a lossy link.
-	minSilenceTimeout = 20 * time.Second
+	// recordingTimeout ends a trial that loses footage. It covers the start of a source. A lack of connection only fills the spool,
+	// and may last as long as the trial.
+	recordingTimeout = 20 * time.Second
 )
-
-// getSilenceTimeout returns how long in a row a release on trial may fail to stream.
-func getSilenceTimeout(offer release.Offer) time.Duration {
-	return max(offer.GetTrialDuration(), minSilenceTimeout)
-}
 
 // launcherPipe is the child's end.
 type launcherPipe struct{ *os.File }
@@ -70,8 +68,8 @@ type childExit struct {
 	code   int
 	signal syscall.Signal
 	reason string
-	// isSilent is set if the launcher stopped a release on trial because it did not stream.
-	isSilent bool
+	// symptom says why the launcher has stopped a release on trial.
+	symptom string
 }
 
 func parseExit(process *os.ProcessState) childExit {
@@ -95,25 +93,45 @@ func (e childExit) String() string {
 
 // trialClock counts reports and ticks, not elapsed time, so a suspended device neither passes nor fails a trial.
 type trialClock struct {
-	trial             *trial
-	streamed, silence time.Duration
-	isInUse           bool
+	trial    *trial
+	streamed time.Duration
+	// The others are the times since the release last streamed, recorded and reported.
+	sinceStreaming, sinceRecording, sinceReport time.Duration
+	isInUse                                     bool
 }
 
 // addReport reports whether the release has passed.
 func (c *trialClock) addReport(health Health) bool {
-	if c.isInUse = health.IsStreamInUse; health.Levels.isAtLeast(c.trial.Baseline) {
-		c.streamed, c.silence = c.streamed+reportInterval, 0
+	c.sinceReport, c.isInUse = 0, health.IsStreamInUse
+	if !slices.ContainsFunc(health.NotRecording, func(camera media.CameraID) bool { return c.trial.Baseline[camera] == LevelStreaming }) {
+		c.sinceRecording = 0
 	}
-	return c.streamed >= c.trial.Offer.GetTrialDuration() && c.silence == 0
+	if !health.Levels.isAtLeast(c.trial.Baseline) {
+		return false
+	}
+	c.streamed, c.sinceStreaming = c.streamed+reportInterval, 0
+	return c.streamed >= c.trial.Offer.GetTrialDuration()
 }
 
-// addTick reports whether the release must stop. It keeps running while someone uses one of its cameras that does stream.
-func (c *trialClock) addTick() bool {
+// addTick returns why the release must stop, or "". It keeps running while someone uses one of its cameras that does stream.
+func (c *trialClock) addTick() (symptom string) {
 	wasInUse := c.isInUse
-	c.isInUse, c.silence = false, c.silence+2*reportInterval
-	return c.silence > getSilenceTimeout(c.trial.Offer) && !wasInUse
+	c.isInUse = false
+	c.sinceStreaming, c.sinceRecording, c.sinceReport = c.sinceStreaming+tickInterval, c.sinceRecording+tickInterval, c.sinceReport+tickInterval
+	switch timeout := max(c.trial.Offer.GetTrialDuration(), recordingTimeout); {
+	case wasInUse:
+	case c.sinceReport > recordingTimeout:
+		return fmt.Sprint("did not respond for ", recordingTimeout)
+	case c.sinceRecording > recordingTimeout && !c.isHung():
+		return fmt.Sprint("did not record for ", recordingTimeout)
+	case c.sinceStreaming > timeout && !c.isHung():
+		return fmt.Sprint("did not stream for ", timeout)
+	}
+	return ""
 }
+
+// isHung reports whether the child would probably ignore a request to stop.
+func (c *trialClock) isHung() bool { return c.sinceReport > recordingTimeout/2 }
 
 // superviseChild runs a release until it exits, and stops it when ctx ends or its trial does.
 func (l *launcher) superviseChild(ctx context.Context, version release.Version) (exit childExit) {
@@ -135,7 +153,7 @@ func (l *launcher) superviseChild(ctx context.Context, version release.Version) 
 		defer close(reports)
 		reason = readReports(reader, reports)
 	}()
-	ticker := time.NewTicker(2 * reportInterval)
+	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	clock := trialClock{trial: l.state.Trial}
 	var reloadSignals <-chan os.Signal // SIGHUP kills a child that has not started its agent.
@@ -151,9 +169,13 @@ func (l *launcher) superviseChild(ctx context.Context, version release.Version) 
 		case signal := <-reloadSignals:
 			_ = command.Process.Signal(signal) // The next child reads the configuration anyway.
 		case <-ticker.C:
-			if l.state.isOnTrial() && ctx.Err() == nil && clock.addTick() {
-				exit.isSilent = true
-				stopChild()
+			if !l.state.isOnTrial() || ctx.Err() != nil {
+				continue
+			}
+			if exit.symptom = clock.addTick(); exit.symptom != "" {
+				if stopChild(); clock.isHung() {
+					_ = command.Process.Kill() // Its spool has what it has written.
+				}
 			}
 		}
 	}

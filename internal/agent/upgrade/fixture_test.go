@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/release"
 	"example.com/fieldcam/internal/wait"
 )
@@ -47,8 +48,8 @@ func TestMain(m *testing.M) {
 
 // conditions is what a test sets for the agent, in conditions.json.
 type conditions struct {
-	Offer                           []byte
-	IsOffline, IsWatched, IsMetered bool
+	Offer                                                    []byte
+	IsOffline, IsWatched, IsMetered, IsCameraOff, HasBadFile bool
 	// AvailableBytes, unless 0, is the offset at which a download waits.
 	AvailableBytes int64
 }
@@ -126,19 +127,29 @@ func (a fakeAgent) readConditions() (current conditions) {
 
 func (a fakeAgent) ReadHealth(ctx context.Context) (Health, error) {
 	current := a.readConditions()
-	health := Health{Levels: Levels{1: LevelStreaming, 2: LevelConnected}, IsInUse: current.IsWatched, HasUnmeteredLink: !current.IsMetered}
+	health := Health{Levels: Levels{1: LevelStreaming, 2: LevelConnected}, NotRecording: []media.CameraID{2},
+		IsInUse: current.IsWatched, HasUnmeteredLink: !current.IsMetered}
 	switch {
 	case a.defect == "hang":
-		<-ctx.Done()
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP) // Only SIGKILL ends it then.
 	case current.IsOffline:
 		health.Levels = Levels{1: LevelOffline, 2: LevelOffline}
-	case a.defect == "no-video":
+	case a.defect == "no-video" || current.IsCameraOff:
+		health.Levels[1], health.NotRecording = LevelConnected, []media.CameraID{1, 2}
+	case a.defect == "no-acks":
 		health.Levels[1] = LevelConnected
 	}
 	return health, ctx.Err()
 }
 
 func (a fakeAgent) CheckRestartable(context.Context) error { return nil }
+
+func (a fakeAgent) CheckConfiguration(context.Context) error {
+	if a.readConditions().HasBadFile {
+		return errors.New("the file is bad")
+	}
+	return nil
+}
 
 func (a fakeAgent) Download(ctx context.Context, version release.Version, offset int64, allowsMetered bool, output io.Writer) error {
 	a.logEvent("download from %d", offset)

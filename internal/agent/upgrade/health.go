@@ -1,6 +1,11 @@
 package upgrade
 
-import "example.com/fieldcam/internal/media"
+import (
+	"maps"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
 
 // Level is how well one camera works.
 type Level uint8
@@ -31,6 +36,8 @@ func (l Levels) isAtLeast(baseline Levels) (isAnyConnected bool) {
 // Health is the agent's state at one moment.
 type Health struct {
 	Levels Levels `json:"levels"`
+	// NotRecording has the cameras whose video does not reach the spool.
+	NotRecording []media.CameraID `json:"not_recording,omitempty"`
 	// IsInUse is set while a connected camera is watched, or has an open alert or a talk.
 	IsInUse bool `json:"-"`
 	// IsStreamInUse is set if such a camera also streams.
@@ -47,6 +54,8 @@ func (h Health) describeObstacle() string {
 		return "a camera is watched or has an open alert"
 	case !h.Levels.isAtLeast(nil):
 		return "no camera is connected"
+	case !slices.Contains(slices.Collect(maps.Values(h.Levels)), LevelStreaming):
+		return "no camera streams, so a trial would prove nothing"
 	}
 	return h.Obstacle
 }

@@ -235,8 +235,8 @@ func (l *launcher) failInstalled(version release.Version, reason string) {
 
 func (l *launcher) endTrialRun(exit childExit, isStopping bool) {
 	switch current := l.state.Trial; {
-	case exit.isSilent:
-		l.suspendTrial(fmt.Sprint("did not stream for ", getSilenceTimeout(current.Offer)))
+	case exit.symptom != "":
+		l.suspendTrial(exit.symptom)
 	case exit.isCrash():
 		l.failRelease(current.Offer, fmt.Sprint("crashed: ", exit))
 	case isStopping:

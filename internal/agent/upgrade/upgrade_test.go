@@ -14,6 +14,7 @@ import (
 	"aead.dev/minisign"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/release"
 )
 
@@ -28,8 +29,10 @@ func TestDevice(t *testing.T) {
 		"DoesNotSwitchWhileWatchedOrAfterAWithdrawal":   checkWaiting,
 		"ReturnsFromACrashAndRetriesOnlyWhenAsked":      checkCrash,
 		"ReturnsFromAReleaseThatCrashesAfterItsTrial":   checkLateCrash,
-		"ReturnsFromAReleaseWithoutVideo":               checkDefect("no-video", "did not stream for 20s"),
-		"ReturnsFromAReleaseThatHangs":                  checkDefect("hang", "did not stream for 20s"),
+		"ReturnsFromAReleaseWithoutVideo":               checkDefect("no-video", "did not record for 20s"),
+		"ReturnsFromAReleaseWithoutAcks":                checkDefect("no-acks", "did not stream for 20s"),
+		"DoesNotSwitchWithoutVideoOrWithABadFile":       checkUnfitDevice,
+		"ReturnsFromAReleaseThatHangs":                  checkDefect("hang", "did not respond for 20s"),
 		"ReturnsFromAReleaseThatExits":                  checkDefect("exit", "exited: unknown setting"),
 		"DoesNotFailAReleaseForALackOfCoverage":         checkLackOfCoverage,
 		"ContinuesATrialAfterKillsButNotForEver":        checkKills,
@@ -149,6 +152,17 @@ func checkWaiting(d *device) {
 	require.Equal(d.t, 1, strings.Count(d.readEvents(), "download from"))
 }
 
+func checkUnfitDevice(d *device) {
+	d.changeConditions(func(c *conditions) { c.IsCameraOff = true })
+	d.offerRelease("1.1.0", "")
+	d.waitForEvent("waiting 100% no camera streams")
+	d.changeConditions(func(c *conditions) { c.IsCameraOff, c.HasBadFile = false, true })
+	d.waitForEvent("the file is bad")
+	require.NotContains(d.t, d.readEvents(), "stop")
+	d.changeConditions(func(c *conditions) { c.HasBadFile = false })
+	d.waitForEvent("1.1.0 upgraded")
+}
+
 func checkCrash(d *device) {
 	d.installRelease("1.1.0")
 	d.writeFile("crash-1.2.0", nil)
@@ -236,13 +250,22 @@ func TestATrialAddsUpItsStreamingAndEndsOnlyAfterUnbrokenSilence(t *testing.T) {
 	clock := trialClock{trial: &trial{Offer: release.Offer{TrialSeconds: 30}, Baseline: Levels{1: LevelStreaming, 2: LevelStreaming}}}
 	for report := 1; report <= int(30*time.Second/reportInterval); report++ {
 		for range 30 {
-			require.False(t, clock.addReport(offline) || clock.addTick())
+			require.False(t, clock.addReport(offline) || clock.addTick() != "")
 		}
 		require.Equal(t, report == 60, clock.addReport(streaming))
 	}
 	for range 100 {
 		clock.addReport(Health{Levels: Levels{1: LevelStreaming, 2: LevelOffline}, IsStreamInUse: true})
-		require.False(t, clock.addTick(), "the other camera is watched")
+		require.Empty(t, clock.addTick(), "the other camera is watched")
 	}
-	require.True(t, clock.addTick())
+	require.Equal(t, "did not stream for 30s", clock.addTick())
+}
+
+func TestATrialThatLosesFootageEndsLongBeforeOneWithoutAConnection(t *testing.T) {
+	clock := trialClock{trial: &trial{Offer: release.Offer{TrialSeconds: 300}, Baseline: Levels{1: LevelStreaming}}}
+	for range recordingTimeout / tickInterval {
+		clock.addReport(Health{Levels: Levels{1: LevelConnected}, NotRecording: []media.CameraID{1}})
+		require.Empty(t, clock.addTick())
+	}
+	require.Equal(t, "did not record for 20s", clock.addTick())
 }

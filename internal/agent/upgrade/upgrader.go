@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Agent interface {
 	ReadHealth(ctx context.Context) (Health, error)
 	// CheckRestartable returns an error if another process could not continue this agent's sources.
 	CheckRestartable(ctx context.Context) error
+	// CheckConfiguration returns an error unless a new process would find the files from which this one has started.
+	CheckConfiguration(ctx context.Context) error
 	// Download writes this platform's release file of version, from offset to its end, and waits through outages.
 	Download(ctx context.Context, version release.Version, offset int64, allowsMetered bool, output io.Writer) error
 	ReportProgress(ctx context.Context, progress release.Progress)
@@ -223,7 +226,14 @@ func (u *Upgrader) followOffer(ctx context.Context, offer release.Offer) error {
 	if err := u.prepareRelease(ctx, offer); err != nil {
 		return err
 	}
+	// Neither release could stream after a switch with a bad file. The first check keeps the report steady between retries.
+	if err := u.agent.CheckConfiguration(ctx); err != nil {
+		return err
+	}
 	baseline, err := u.waitUntilQuiet(ctx, offer)
+	if err == nil {
+		err = u.agent.CheckConfiguration(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -244,7 +254,7 @@ func (u *Upgrader) waitUntilQuiet(ctx context.Context, offer release.Offer) (Lev
 			quiet = 0
 		}
 		previous = health.Levels
-		if u.reportPhase(ctx, offer, release.PhaseWaiting, 100, obstacle); wait.Sleep(ctx, reportInterval) != nil {
+		if u.reportPhase(ctx, offer, release.PhaseWaiting, 100, cmp.Or(obstacle, "about to switch")); wait.Sleep(ctx, reportInterval) != nil {
 			return nil, ctx.Err()
 		}
 	}
