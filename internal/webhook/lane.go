@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -124,8 +125,16 @@ func (l *lane) findGroup(queue *subjectQueue) *retryGroup {
 	return &l.groups[groupOrdinary]
 }
 
+// insertByTime keeps the events of one subject in order. Two nodes can have stored one alert at different times, so its
+// acknowledgement comes last whatever its time.
 func insertByTime(events []*event, added *event) []*event {
 	position, _ := slices.BinarySearchFunc(events, added, func(a, b *event) int {
+		switch {
+		case a.Type == client.WebhookAlertRaised && b.Type == client.WebhookAlertAcknowledged:
+			return -1
+		case a.Type == client.WebhookAlertAcknowledged && b.Type == client.WebhookAlertRaised:
+			return 1
+		}
 		return cmp.Or(cmp.Compare(a.Time, b.Time), slices.Compare(a.ID[:], b.ID[:]))
 	})
 	return slices.Insert(events, position, added)
