@@ -23,6 +23,9 @@ The object's version in each chunk keeps the answers of two runs of an agent fro
 The uplink already has a scheduler, so chunks take the place of backfill, and the caller's window of 64 chunks is only flow control. An answer of up to 256 bytes
 goes even when video fills the link, so a key can be rotated there.
 
+Strict priority was wrong for longer answers. Over a link narrower than the video, a log of 20 kB had not arrived after 120 s, and that is the camera whose log is needed. A chunk that has waited
+for a second now goes all the same, which costs that link 9 kbit/s.
+
 The downlink had no congestion control, since it carried only acks. A download's queue delays those acks, and a late ack makes a path look stalled. The round trip is no
 usable signal: an owner handles an unwatched camera's datagrams in batches of 128 ms. The chunks therefore carry their time of sending, and the reader follows the one-way delay, as LEDBAT does. Loss
 counts only above a quarter, because radio links lose several percent with no congestion.

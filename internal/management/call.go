@@ -26,7 +26,7 @@ const (
 // The errors of a call to an agent that cannot be reached. None has the code apierror.Unavailable, since no other node would do better.
 var (
 	ErrOffline       = apierror.Errorf(apierror.Conflict, "the camera is not connected")
-	ErrSilent        = apierror.Errorf(apierror.Conflict, "the agent has sent no answer for %v; its links may be down, or full of live video", silenceTimeout)
+	ErrSilent        = apierror.Errorf(apierror.Conflict, "the agent has sent no answer for %v; its links may be down", silenceTimeout)
 	ErrUnsupported   = apierror.Errorf(apierror.Conflict, "the camera's agent is too old to be managed; upgrade it on the vehicle")
 	ErrUnapproved    = apierror.Errorf(apierror.Conflict, "the connected device is provisional, and cannot be managed until a supervisor approves it")
 	ErrRevoked       = apierror.Errorf(apierror.Conflict, "the camera's key is revoked")

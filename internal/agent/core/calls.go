@@ -19,6 +19,9 @@ const (
 	answerTimeout = 20 * time.Second
 	// maxShortAnswerSize, in bytes, is what may be sent even if live video fills the modems.
 	maxShortAnswerSize = 256
+	// starvedChunkInterval is the period of an answer's chunks while live video leaves no room: 9 kbit/s. Such a camera is the one
+	// whose log is needed.
+	starvedChunkInterval = time.Second
 	// maxRequestedChunks limits the chunks of one call that wait for the sender.
 	maxRequestedChunks = 128
 )
@@ -33,7 +36,7 @@ type call struct {
 	err        error
 	// firstRead waits for the answer.
 	firstRead wire.Read
-	// requestedOffsets are those of the chunks to send.
+	// requestedOffsets are those of the chunks to send, in rising order.
 	requestedOffsets []int64
 }
 
@@ -103,8 +106,8 @@ func (m *managementState) queueChunks(known *call, read *wire.Read) {
 		return
 	}
 	for _, offset := range read.ListOffsets(int64(len(known.answer))) {
-		if len(known.requestedOffsets) < maxRequestedChunks && !slices.Contains(known.requestedOffsets, offset) {
-			known.requestedOffsets = append(known.requestedOffsets, offset)
+		if index, isQueued := slices.BinarySearch(known.requestedOffsets, offset); !isQueued && len(known.requestedOffsets) < maxRequestedChunks {
+			known.requestedOffsets = slices.Insert(known.requestedOffsets, index, offset)
 		}
 	}
 }
@@ -114,9 +117,16 @@ func (c *Core) advanceCalls(now media.Instant) {
 	m := &c.management
 	m.calls = slices.DeleteFunc(m.calls, func(known *call) bool { return known.isAnswered && now.Sub(known.lastReadAt) > answerTimeout })
 	for _, known := range m.calls {
-		if len(known.requestedOffsets) > 0 && c.sender.CanSendBulkMessage() {
+		switch {
+		case len(known.requestedOffsets) == 0:
+			continue
+		case c.sender.CanSendBulkMessage():
 			c.sender.SendBulkMessage(known.encodeChunk(known.requestedOffsets[0]))
-			known.requestedOffsets = known.requestedOffsets[1:]
+		case now.Sub(m.lastChunkAt) >= starvedChunkInterval && len(m.shortAnswers) == 0:
+			m.shortAnswers = append(m.shortAnswers, known.encodeChunk(known.requestedOffsets[0]))
+		default:
+			continue
 		}
+		known.requestedOffsets, m.lastChunkAt = known.requestedOffsets[1:], now
 	}
 }

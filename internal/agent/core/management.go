@@ -41,7 +41,9 @@ type managementState struct {
 	topics             [wire.TopicCount]topicState
 	calls              []*call
 	// shortAnswers are encoded chunks that go ahead of bulk data.
-	shortAnswers   [][]byte
+	shortAnswers [][]byte
+	// lastChunkAt is when a chunk of a longer answer was last queued.
+	lastChunkAt    media.Instant
 	downloads      []*Download
 	lastDownloadID wire.ReadID
 	deadline       media.Instant

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -227,4 +228,22 @@ func TestDownloadKeepsTheQueueOfASlowDownlinkShort(t *testing.T) {
 	_, duration := m.readDownload(m.core.StartDownload(m.now, "release", 0, false), time.Minute, nil)
 	t.Log(duration, *maxWait)
 	require.Less(t, *maxWait, 200*time.Millisecond)
+}
+
+func TestAnswerArrivesSlowlyOverALinkThatVideoFills(t *testing.T) {
+	for _, bytesPerSecond := range []int{20_000, 35_000} {
+		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
+			m := addManagement(newFixture(t))
+			m.delays, m.answers["logs"] = m.delays[:1], drawBytes(20*wire.ChunkSize)
+			m.limitLink(true, bytesPerSecond)
+			m.startRun()
+			m.advanceTime(10 * time.Second)
+			start, startCount := m.now, m.messageCount
+			answer, err := m.callAgent("logs", 30*time.Second, nil)
+			require.NoError(t, err)
+			require.Equal(t, m.answers["logs"], answer)
+			t.Log(m.now.Sub(start))
+			require.LessOrEqual(t, m.messageCount-startCount, 2+int(m.now.Sub(start)/starvedChunkInterval))
+		})
+	}
 }
