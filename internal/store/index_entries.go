@@ -80,7 +80,11 @@ type deletion struct {
 func (c cameraRecords) applyDeletion(deleted deletion) {
 	for _, e := range deleted.extents {
 		record := c[e.camera]
-		record.spans = record.spans.Remove(e.Span)
+		removed := e.Span
+		if deleted.isExpired {
+			removed.Time.End = findEarliestSuccessor(record.spans, removed)
+		}
+		record.spans = record.spans.Remove(removed)
 		record.estimates = slices.DeleteFunc(record.estimates, func(estimate Estimate) bool {
 			return len(record.spans.Overlapping(estimate.Sequences)) == 0
 		})
@@ -89,6 +93,16 @@ func (c cameraRecords) applyDeletion(deleted deletion) {
 		}
 		c[e.camera] = record
 	}
+}
+
+// findEarliestSuccessor bounds the times of the frames that follow removed in its span. A position can overtake pictures by up to
+// MaxFrameInterval, so it may expire while a hold keeps a picture with a later sequence.
+func findEarliestSuccessor(spans SpanSet, removed Span) media.Timestamp {
+	rest, _ := spans.Find(removed.Sequences.End)
+	if start := max(removed.Video.End, removed.Time.End.Add(-MaxFrameInterval)); rest.HasVideo() && start < rest.Video.End {
+		return start
+	}
+	return removed.Time.End
 }
 
 // loadCameras reads the record of every camera.
