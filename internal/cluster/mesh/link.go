@@ -38,6 +38,7 @@ type linkSession struct {
 // OpenLink opens the link to node, or restarts its idle timeout. It never blocks.
 func (m *Mesh) OpenLink(node NodeID) {
 	if p := m.getPeer(node); p != nil {
+		resetTicks(&p.unusedTicks)
 		m.markNeeded(p)
 	}
 }
@@ -101,9 +102,7 @@ func (p *peer) advanceIdleTicks(idleTimeoutTicks int32) {
 		p.idleTicks.Store(0)
 		return
 	}
-	if p.idleTicks.Load() < neverTicks {
-		p.idleTicks.Add(1)
-	}
+	advanceTicks(&p.idleTicks)
 	if session := p.session.Load(); session != nil && p.idleTicks.Load() >= idleTimeoutTicks+lingerTicks && p.peerIdleTicks >= lingerTicks {
 		session.cancel()
 	}

@@ -137,6 +137,31 @@ func TestUnusedLinkIsQuietUntilEitherEndUsesItOrItsPeerFails(t *testing.T) {
 	require.Eventually(t, func() bool { return !first.IsReachable(3) && !first.IsQuiet(3) }, timeout, pollInterval)
 }
 
+func TestFanoutKeepsALinkQuietUntilItPauses(t *testing.T) {
+	t.Parallel()
+	cluster := meshtest.NewWithIdleTimeout(t, dividedNodes, time.Hour)
+	subscriber, source := cluster.Meshes[1], cluster.Meshes[2]
+	subscriber.Handle(mesh.KindFanout, func(mesh.Member, []byte) {})
+	waitUntilQuietWithFrames := func() {
+		require.Eventually(t, func() bool {
+			source.Send(2, mesh.KindFanout, []byte{1})
+			subscriber.Send(3, mesh.KindFanoutControl, []byte{2})
+			return subscriber.IsQuiet(3) && source.IsQuiet(2) && findLink(subscriber, 3).Reachable
+		}, 3*timeout, pollInterval)
+	}
+	waitUntilQuietWithFrames()
+	require.Eventually(t, func() bool {
+		return !subscriber.IsQuiet(3) && !source.IsQuiet(2) && !subscriber.GetNodeState(3).IsReported
+	},
+		timeout, pollInterval, "with no further message, the subscriber checks its source itself")
+	waitUntilQuietWithFrames()
+	require.Eventually(t, func() bool {
+		source.Send(2, mesh.KindFanout, []byte{1})
+		subscriber.Send(3, mesh.KindUplink, []byte{3})
+		return !subscriber.IsQuiet(3) && !source.IsQuiet(2)
+	}, timeout, pollInterval, "any other message uses the link")
+}
+
 func TestHeldMessagesForAStoppedNodeCountAsADisconnect(t *testing.T) {
 	cluster := meshtest.NewWithNodes(t, dividedNodes)
 	cluster.Stop(2)

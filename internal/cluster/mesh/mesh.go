@@ -115,6 +115,7 @@ func (m *Mesh) Handle(kind Kind, handler Handler) { m.handlers[kind].Store(&hand
 // closed holds messages until the lane's first connection attempt ends.
 func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
 	if p := m.getPeer(to); p != nil {
+		p.markSent(kind)
 		if m.markNeeded(p); p.queues[kind.LaneIndex()].push(kind, parts...) {
 			return true
 		}

@@ -23,8 +23,9 @@ type peer struct {
 	// session is nil while the link is closed. It changes under mutex, and opened signals each new one.
 	session atomic.Pointer[linkSession]
 	opened  chan struct{}
-	// idleTicks counts the ticks since this node last used the link.
-	idleTicks atomic.Int32
+	// idleTicks counts the ticks since this node last needed the link, unusedTicks those since it needed heartbeats at the full rate,
+	// and fanoutTicks those since a KindFanout message arrived.
+	idleTicks, unusedTicks, fanoutTicks atomic.Int32
 	// contacted ends the backoff of each lane's writer when the peer connects.
 	contacted [laneCount]chan struct{}
 	// needsEarlyHeartbeat lets a new connection complete its first round trip without waiting for ticks.
@@ -75,6 +76,8 @@ func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
 	p := &peer{node: node, detector: NewDetector(node), opened: make(chan struct{}, 1), peerIdleTicks: neverTicks}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	p.idleTicks.Store(neverTicks)
+	p.unusedTicks.Store(neverTicks)
+	p.fanoutTicks.Store(neverTicks)
 	for l := range laneCount {
 		p.queues[l], p.contacted[l] = newSendQueue(l, budget), make(chan struct{}, 1)
 	}

@@ -69,6 +69,9 @@ func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) 
 	case kind == kindLoadProbe:
 		p.queues[laneBulk].push(kindLoadProbeEcho, message)
 	case handler != nil:
+		if kind == KindFanout {
+			resetTicks(&p.fanoutTicks)
+		}
 		(*handler)(from, message)
 	}
 }
