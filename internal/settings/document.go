@@ -35,11 +35,13 @@ type Value struct {
 type Document struct {
 	Revision Revision         `json:"revision"`
 	Values   map[string]Value `json:"values,omitempty"`
+	// RetryTimeMs is that of the latest revision that made the agent try the values again which it had undone.
+	RetryTimeMs int64 `json:"retry_t,omitempty"`
 	// MayInterrupt lets this revision interrupt video that someone watches.
 	MayInterrupt bool `json:"may_interrupt,omitempty"`
 }
 
-// Change is an edit of a Document. An empty one only raises the revision, which makes the agent try the document again.
+// Change is an edit of a Document. One with no values makes the agent try those again that it has undone.
 type Change struct {
 	// Set has texts by the names of their settings.
 	Set map[string]string
@@ -92,7 +94,10 @@ func (d Document) FormatValues() string {
 
 // ApplyChange returns the next revision of d. change must be valid.
 func (d Document) ApplyChange(change Change, timeMs int64) (Document, error) {
-	next := Document{Revision{d.Revision.Number + 1, max(timeMs, d.Revision.TimeMs+1)}, map[string]Value{}, change.MayInterrupt}
+	next := Document{Revision{d.Revision.Number + 1, max(timeMs, d.Revision.TimeMs+1)}, map[string]Value{}, d.RetryTimeMs, change.MayInterrupt}
+	if len(change.Set)+len(change.Reset) == 0 {
+		next.RetryTimeMs = next.Revision.TimeMs
+	}
 	maps.Copy(next.Values, d.Values)
 	for _, name := range change.Reset {
 		delete(next.Values, name)

@@ -58,6 +58,7 @@ func TestRemoteValueNamesNoFilePipeOrProgram(t *testing.T) {
 	locations := []string{
 		"/etc/shadow", "clip.mp4", "-", "", "file:///etc/shadow", "FILE://x", "pipe:0", "unix:///run/x", "exec://id", "rtsp:/etc/shadow", "rtsp:x",
 		" rtsp://camera", "./rtsp://camera", "rtsp+file://x", "/x\nrtsp://camera", "rtsp://camera\x00", "srt://h:1?file=/x", "udp://:1?fifo=/x",
+		"udp://:1?interface=../x",
 	}
 	for name, texts := range map[string][]string{
 		"source": append(locations, "none"), "low_source": locations,
@@ -79,17 +80,17 @@ func TestRemoteValueNamesNoFilePipeOrProgram(t *testing.T) {
 
 func TestInvalidChangeNamesTheSettingAndNoSecret(t *testing.T) {
 	for expected, change := range map[string]Change{
-		"source: source \"rtsp://\": the URL is malformed": {Set: map[string]string{"source": "rtsp://user:secret/x@camera"}},
-		"source: expected an rtsp":                         {Set: map[string]string{"source": "http://user:secret@camera"}},
-		"source: the value has 1030 bytes":                 {Set: map[string]string{"source": "rtsp://secret" + strings.Repeat("x", 1017)}},
-		`"(not shown)" is not a setting`:                   {Set: map[string]string{"rtsp://user:secret@camera?a": "b"}},
-		`"sorce" is not a setting`:                         {Reset: []string{"sorce"}},
-		"modems: item 2 is malformed":                      {Set: map[string]string{"modems": "wwan0,rtsp://secret"}},
-		`modems: interface "a" is given twice`:             {Set: map[string]string{"modems": "a,a:1GB"}},
-		"modems: 9 modems are given":                       {Set: map[string]string{"modems": "a,b,c,d,e,f,g,h,i"}},
-		"spool_limit: expected a size of at least 100MB":   {Set: map[string]string{"spool_limit": "32MB"}},
-		"max_bitrate_kbps: expected a whole number":        {Set: map[string]string{"max_bitrate_kbps": "2"}},
-		"dscp is both set and reset":                       {Set: map[string]string{"dscp": "0"}, Reset: []string{"dscp"}},
+		"source: the URL is malformed":              {Set: map[string]string{"source": "rtsp://user:secret/x@camera"}},
+		"source: expected an rtsp":                  {Set: map[string]string{"source": "http://user:secret@camera"}},
+		"source: the value has 1030 bytes":          {Set: map[string]string{"source": "rtsp://secret" + strings.Repeat("x", 1017)}},
+		`"(not shown)" is not a setting`:            {Set: map[string]string{"rtsp://user:secret@camera?a": "b"}},
+		`"sorce" is not a setting`:                  {Reset: []string{"sorce"}},
+		"modems: item 2 is malformed":               {Set: map[string]string{"modems": "wwan0,rtsp://secret"}},
+		`modems: interface "a" is given twice`:      {Set: map[string]string{"modems": "a,a:1GB"}},
+		"modems: 9 modems are given":                {Set: map[string]string{"modems": "a,b,c,d,e,f,g,h,i"}},
+		"spool_limit: expected a size from 100MB":   {Set: map[string]string{"spool_limit": "32MB"}},
+		"max_bitrate_kbps: expected a whole number": {Set: map[string]string{"max_bitrate_kbps": "2"}},
+		"dscp is both set and reset":                {Set: map[string]string{"dscp": "0"}, Reset: []string{"dscp"}},
 	} {
 		if err := change.Validate(); assert.ErrorContains(t, err, expected) {
 			assert.NotContains(t, err.Error(), "secret")

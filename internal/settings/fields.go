@@ -43,8 +43,9 @@ var (
 	// urlPattern is a list of what is allowed, so a scheme that package source gains later is refused until it is added here.
 	urlPattern = regexp.MustCompile(`^(?i:rtsps?|rtmp|srt|udp)://`)
 	// An interface's name becomes part of paths in /proc and in the spool directory.
-	interfacePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,14}$`)
-	hostPattern      = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9:.-]*$`)
+	interfacePattern       = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,14}$`)
+	interfaceOptionPattern = regexp.MustCompile(`^(?i:rtmp|srt|udp):.*[?&]interface=([^&]*)`)
+	hostPattern            = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9:.-]*$`)
 )
 
 // field converts one setting from and to its text. A setting of a camera does not use the vehicle, nor the reverse.
@@ -97,7 +98,7 @@ var fields = map[string]field{
 	"spool_limit": {
 		func(text string, v *config.Vehicle, _ *config.Camera) error {
 			if v.SpoolLimit.UnmarshalText([]byte(text)) != nil || v.SpoolLimit < minSpoolLimit {
-				return errors.New("expected a size of at least 100MB, such as 32GB")
+				return errors.New("expected a size from 100MB to 9EB, such as 32GB")
 			}
 			return nil
 		},
@@ -183,7 +184,13 @@ func checkURL(text string) error {
 	if !urlPattern.MatchString(text) {
 		return errors.New("expected an rtsp, rtsps, rtmp, srt or udp URL; only the vehicle's own configuration can name a file or a pipe")
 	}
-	return source.CheckLocation(source.Config{Location: text})
+	if err := source.CheckLocation(source.Config{Location: text}); err != nil {
+		return errors.Unwrap(err) // The wrapper names the source, as the caller does.
+	}
+	if match := interfaceOptionPattern.FindStringSubmatch(text); match != nil && !interfacePattern.MatchString(match[1]) {
+		return errors.New("the option interface is not the name of a network interface")
+	}
+	return nil
 }
 
 // redactLocation keeps the scheme and the host of a URL. Some cameras take their password in the path.

@@ -49,6 +49,8 @@ type Record struct {
 	Applied settings.Document `json:"applied,omitzero"`
 	// Attempt concerns a later revision than Applied.
 	Attempt Attempt `json:"attempt,omitzero"`
+	// Excluded has the values that have failed, by the names of their settings. Applied lacks them.
+	Excluded map[string]ExcludedValue `json:"excluded,omitempty"`
 }
 
 // Attempt is the history of a revision that has not passed its trial.
@@ -57,6 +59,8 @@ type Attempt struct {
 	Count    int               `json:"count,omitempty"`
 	State    settings.State    `json:"state"`
 	Detail   string            `json:"detail,omitempty"`
+	// Changed has the settings.Value.TimeMs of each setting that differs from the applied document, which is 0 for a reset.
+	Changed map[string]int64 `json:"changed,omitempty"`
 }
 
 func (a Attempt) isFinal() bool {
@@ -80,7 +84,8 @@ type Manager struct {
 	running *runningTrial
 	// receivedRevisions has the latest argument of Receive for each camera.
 	receivedRevisions map[string]uint64
-	loadedAt          media.Instant
+	// loadedAt is when current was last put into effect without a trial.
+	loadedAt media.Instant
 	// failedLinks spares the other cameras of the vehicle the trial of the same modems, which would interrupt all of them again.
 	failedLinks struct {
 		vehicle config.Vehicle
@@ -90,8 +95,10 @@ type Manager struct {
 
 // pendingDocument has been received, and is neither applied nor finally rejected.
 type pendingDocument struct {
+	// Document lacks the values of excluded.
 	settings.Document
-	retryAt media.Instant
+	excluded map[string]ExcludedValue
+	retryAt  media.Instant
 	// awaited, if set, ends the wait for retryAt once it works.
 	awaited *condition
 }
@@ -103,6 +110,9 @@ func NewManager(host Host, records Records, logger *slog.Logger) *Manager {
 		if attempt := &record.Attempt; attempt.State == settings.StateTrial {
 			attempt.State, attempt.Detail = getStateAfterFailure(attempt.Count), "the agent stopped during the trial"
 			logger.Warn("remote settings are undone", "revision", attempt.Revision.Number, "reason", attempt.Detail)
+			if attempt.isFinal() {
+				record.excludeChanged(nil)
+			}
 		}
 		m.records[camera] = record
 	}
@@ -123,12 +133,10 @@ func (m *Manager) Load(now media.Instant, local config.Vehicle, cameras []string
 	if err := apply(resolution.Vehicle); err != nil {
 		return err
 	}
-	if running := m.running; running != nil {
-		m.editAttempt(m.cameras[running.camera], func(attempt *Attempt) {
-			attempt.Count, attempt.State, attempt.Detail = attempt.Count-1, settings.StateDeferred, "the agent was reloaded during the trial"
-		})
+	if m.running != nil {
+		m.abandonTrial("the agent was reloaded during the trial")
 	}
-	m.local, m.cameras, m.current, m.running, m.loadedAt = local, cameras, resolution, nil, now
+	m.local, m.cameras, m.current, m.loadedAt = local, cameras, resolution, now
 	maps.DeleteFunc(m.pending, func(camera string, document *pendingDocument) bool {
 		document.awaited = nil // Its index is of the previous cameras.
 		return !slices.Contains(cameras, camera)
@@ -219,7 +227,7 @@ func (m *Manager) IsOnTrial() bool { return m.running != nil }
 func (m *Manager) GetReport(index int) settings.Report {
 	record := m.records[m.cameras[index]]
 	report := settings.Report{Applied: record.Applied.Revision, Latest: record.Applied.Revision}
-	switch ignored := m.current.Ignored[index]; {
+	switch ignored := slices.Concat(record.describeExcluded(), m.current.Ignored[index]); {
 	case record.Attempt.State != "":
 		report.Latest, report.State, report.Detail = record.Attempt.Revision, record.Attempt.State, record.Attempt.Detail
 	case len(ignored) > 0:

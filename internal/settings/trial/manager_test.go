@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -170,6 +171,46 @@ func TestChangeThatBreaksASignalIsUndoneAndNotRepeated(t *testing.T) {
 			a.requireReport(settings.StateUndone, 0, test.detail)
 			assert.Zero(t, a.applyCount)
 		})
+	}
+}
+
+func TestLaterRevisionLeavesOutAFailedValueUntilItIsSetOrRetried(t *testing.T) {
+	a := newFakeAgent(t, "front")
+	a.setValue("front", "source", newURL)
+	a.advanceTime(time.Minute)
+	a.setValue("front", "source", deadURL)
+	a.setValue("front", "source_delay", "1s")
+	a.advanceTime(time.Minute)
+	for number := uint32(4); number <= 5; number++ {
+		a.restart()
+		a.setValue("front", "max_bitrate_kbps", fmt.Sprint(200*number))
+		assert.Zero(t, a.advanceTime(time.Minute))
+		a.requireReport(settings.StatePartial, number, "source has failed in revision 3")
+		assert.Equal(t, config.Camera{
+			Name: "front", Source: newURL, SourceDelay: media.NewSourceDelay(time.Second), MinBitrateKbps: 300, MaxBitrateKbps: int(200 * number),
+		}, a.vehicle.Cameras[0])
+	}
+	a.documents["front"], _ = a.documents["front"].ApplyChange(settings.Change{}, int64(a.now))
+	a.setValue("front", "dscp", "0")
+	assert.Positive(t, a.advanceTime(time.Minute))
+	a.requireReport(settings.StateUndone, 5, "the source gave no video")
+	a.setValue("front", "source", oldURL)
+	a.advanceTime(time.Minute)
+	a.requireReport(settings.StateApplied, 8, "")
+}
+
+func TestCorrectionEndsATrialAtOnceAndAnotherChangeDoesNotProlongIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		text      string
+		maxOutage time.Duration
+		state     settings.State
+	}{"source": {newURL, PollInterval, settings.StateApplied}, "dscp": {"0", Timeout - 2*time.Second, settings.StatePartial}} {
+		a := newFakeAgent(t, "front")
+		a.setValue("front", "source", deadURL)
+		a.advanceTime(3 * time.Second)
+		a.setValue("front", name, test.text)
+		assert.LessOrEqual(t, a.advanceTime(time.Hour), test.maxOutage, name)
+		a.requireReport(test.state, 2, "")
 	}
 }
 

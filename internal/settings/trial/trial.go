@@ -28,6 +28,8 @@ func (m *Manager) startTrial(now media.Instant, index int, document *pendingDocu
 	if record.Attempt.Revision != document.Revision {
 		record.Attempt = Attempt{Revision: document.Revision}
 	}
+	document.Document, document.excluded = record.removeExcluded(document.Document, document.excluded)
+	record.Attempt.Changed = listChanged(record.Applied, document.Document)
 	documents := m.listAppliedDocuments(m.cameras)
 	documents[index] = document.Document
 	resolution, err := m.resolve(m.local, documents)
@@ -40,7 +42,8 @@ func (m *Manager) startTrial(now media.Instant, index int, document *pendingDocu
 	case isSameVehicle(previous, next):
 		_ = m.confirmDocument(now, index, document, resolution) // It defers the document if it fails.
 	case failed.attempt.Revision.TimeMs == document.Revision.TimeMs && haveDifferentLinks(previous, next) && !haveDifferentLinks(failed.vehicle, next):
-		m.rejectDocument(index, document, settings.StateUndone, failed.attempt.Detail)
+		m.records[camera] = record
+		m.undoDocument(index, document, SignalConnection, failed.attempt.Detail)
 	case !document.MayInterrupt && interruptsViewer(now, previous, next, health):
 		m.deferDocument(index, document, now, "the change interrupts the video, so it waits until the camera has no viewer and no open alert")
 	case now.Sub(m.loadedAt) < Timeout && len(working) < len(all): // The sources are still opening, so nothing shows yet what works.
@@ -62,6 +65,12 @@ func (m *Manager) startTrial(now media.Instant, index int, document *pendingDocu
 
 func (m *Manager) pollTrial(now media.Instant, health []Health) {
 	t := m.running
+	if later := m.pending[m.cameras[t.camera]]; t.failed == nil && later != t.document && m.correctsTrial(later) {
+		m.abandonTrial("a later revision has replaced it")
+		m.restoreCurrent()
+		m.loadedAt = now
+		return
+	}
 	hasPassed, failed := t.observation.poll(now, health)
 	switch {
 	case !hasPassed && failed == nil:
@@ -84,6 +93,24 @@ func (m *Manager) pollTrial(now media.Instant, health []Health) {
 	}
 }
 
+// correctsTrial reports whether later replaces a value that is on trial. An operator who sees the black picture need not wait for Timeout.
+func (m *Manager) correctsTrial(later *pendingDocument) bool {
+	for name, timeMs := range m.records[m.cameras[m.running.camera]].Attempt.Changed {
+		if later.Values[name].TimeMs != timeMs {
+			return true
+		}
+	}
+	return false
+}
+
+// abandonTrial ends the running trial with no result. The caller applies another configuration.
+func (m *Manager) abandonTrial(reason string) {
+	m.editAttempt(m.cameras[m.running.camera], func(attempt *Attempt) {
+		attempt.Count, attempt.State, attempt.Detail = attempt.Count-1, settings.StateDeferred, reason
+	})
+	m.running = nil
+}
+
 // concludeFailure blames the document only if the previous configuration worked both before and after its trial.
 func (m *Manager) concludeFailure(now media.Instant, hasRecovered bool) {
 	t, camera := m.running, m.cameras[m.running.camera]
@@ -98,7 +125,7 @@ func (m *Manager) concludeFailure(now media.Instant, hasRecovered bool) {
 		_ = m.saveRecord(camera, m.records[camera]) // Otherwise a restart counts the attempt.
 		return
 	}
-	if m.rejectDocument(t.camera, t.document, settings.StateUndone, t.reason); t.failed.signal == SignalConnection {
+	if m.undoDocument(t.camera, t.document, t.failed.signal, t.reason); t.failed.signal == SignalConnection {
 		m.failedLinks.vehicle, m.failedLinks.attempt = t.resolution.Vehicle, m.records[camera].Attempt
 	}
 }
@@ -111,7 +138,7 @@ func (m *Manager) restoreCurrent() {
 }
 
 func (m *Manager) confirmDocument(now media.Instant, index int, document *pendingDocument, resolution settings.Resolution) error {
-	if err := m.saveRecord(m.cameras[index], Record{Applied: document.Document}); err != nil {
+	if err := m.saveRecord(m.cameras[index], Record{Applied: document.Document, Excluded: document.excluded}); err != nil {
 		m.deferDocument(index, document, now.Add(retryInterval), err.Error())
 		return err
 	}
@@ -124,6 +151,13 @@ func (m *Manager) confirmDocument(now media.Instant, index int, document *pendin
 func (m *Manager) deferDocument(index int, document *pendingDocument, retryAt media.Instant, reason string) {
 	document.retryAt, document.awaited = retryAt, nil
 	m.setOutcome(index, document, settings.StateDeferred, reason)
+}
+
+func (m *Manager) undoDocument(index int, document *pendingDocument, failed Signal, reason string) {
+	record := m.records[m.cameras[index]]
+	record.excludeChanged(causesBySignal[failed])
+	m.records[m.cameras[index]] = record
+	m.rejectDocument(index, document, settings.StateUndone, reason)
 }
 
 func (m *Manager) rejectDocument(index int, document *pendingDocument, state settings.State, reason string) {
