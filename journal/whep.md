@@ -30,7 +30,19 @@ Seven joins to a 720p feed with 2 s GOPs, in Chromium with the `whip-whep` clien
 The guess was wrong for Chromium, which adds no delay either way. With the captured timestamps, however, it drew every picture on arrival, and so had no jitter buffer.
 The clock stays for that. Other players were not measured.
 
+## Loss
+
+The first version fell to keyframes after any one receiver report of 25%. Chromium adds a report to each NACK, and that report covers only the few packets since the previous one,
+so a loss of 3% often read as 25% or more. The node now averages the reports of a second, each weighted by its packets. Frames that Chromium decoded in 15 s, of 450,
+through a relay with a round trip of 80 ms, in single runs on a busy host:
+
+| loss | each report alone | averaged |
+| --- | --- | --- |
+| 3% | 295, frozen for 5.8 s | 447 and 445, frozen for 0.9 and 0 s |
+| 10% | 67, frozen for 13.4 s | 433, frozen for 3.8 s |
+| 35% | not run | 139, and all of them once the loss had ended |
+
 ## Not done
 
 There is no bandwidth estimation, since the node cannot change the bitrate. Changing to the low rate within a session would need a keyframe at each change, which the fan-out
-avoids by letting its viewers keep two decoders. Retransmission and the fall to keyframes are tested with feedback from a pion client, and not on a lossy link.
+avoids by letting its viewers keep two decoders.

@@ -27,8 +27,6 @@ const (
 	maxPayloadSize = 1200
 	// A keyframe and a join's cached GOP leave at this pace, so that they do not overflow a queue on the way.
 	pacingBytesPerSecond, pacingBurstBytes = 50_000_000 / 8, 48 << 10
-	// maxFractionLost, in 256ths, is the reported loss from which a player gets only keyframes.
-	maxFractionLost = 64
 )
 
 var errConnectionLost = errors.New("the WebRTC connection has failed or was closed")
@@ -55,7 +53,7 @@ type session struct {
 	connected  chan struct{}
 	tracks     map[media.Track]*track
 	readers    sync.WaitGroup
-	// isCongested says that the player's last report on the video was of maxFractionLost or more.
+	// isCongested is the latest result of the video's lossMeter.
 	isCongested atomic.Bool
 }
 
@@ -160,6 +158,7 @@ func (s *session) getStreamName() string { return fmt.Sprint("camera-", s.feed.C
 
 // readFeedback also drives pion's retransmissions. It ignores requests for a keyframe, which no viewer may cause.
 func (s *session) readFeedback(sender *webrtc.RTPSender) {
+	var meter lossMeter
 	for {
 		packets, _, err := sender.ReadRTCP()
 		if err != nil {
@@ -169,7 +168,7 @@ func (s *session) readFeedback(sender *webrtc.RTPSender) {
 			if receiver, isReport := packet.(*rtcp.ReceiverReport); isReport && sender.Track() != nil && sender.Track().Kind() == webrtc.RTPCodecTypeVideo {
 				for _, report := range receiver.Reports {
 					if report.SSRC == s.tracks[s.feed.Track].ssrc {
-						s.isCongested.Store(report.FractionLost >= maxFractionLost)
+						s.isCongested.Store(meter.addReport(report, time.Now()))
 					}
 				}
 			}
