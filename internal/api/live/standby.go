@@ -46,7 +46,7 @@ func (h *Handler) listStandbyAddresses(now media.Instant) []string {
 		if node.GetDomain() == self.GetDomain() {
 			rank += 4
 		}
-		if state.Health.Stalling {
+		if state.Health.Stalling || state.Health.OverCapacity {
 			rank += 2
 		}
 		if node.Subcluster != self.Subcluster {
