@@ -31,7 +31,7 @@ func (h *sourceHealth) isFit(node mesh.NodeID) bool {
 // observeNodes reports whether the set of unfit nodes has changed.
 func (h *sourceHealth) observeNodes(now media.Instant, nodes []mesh.PeerState) (hasChanged bool) {
 	for index := range nodes {
-		if state := &nodes[index]; !state.Reachable || state.IsLate || state.Health.Degraded || state.Health.Stalling || state.Health.OverCapacity {
+		if state := &nodes[index]; !state.Reachable || state.IsLate || state.Health.Degraded || state.Health.Stalling {
 			hasChanged = hasChanged || h.isFit(state.Member.Node)
 			h.unfitUntil[state.Member.Node] = now.Add(sourceRecoveryDuration)
 		}

@@ -46,7 +46,7 @@ func (h *Handler) listStandbyAddresses(now media.Instant) []string {
 		if node.GetDomain() == self.GetDomain() {
 			rank += 4
 		}
-		if state.Health.Stalling || state.Health.OverCapacity {
+		if state.Health.Stalling {
 			rank += 2
 		}
 		if node.Subcluster != self.Subcluster {

@@ -55,7 +55,7 @@ func (v *View) PlanViewerFlows(now media.Instant) []Flow {
 	}
 	feedCount := float64(own.Load.FeedCount)
 	nodes, meanFeedCount := v.viewerPlanner.rateNodes(now, v.nodes, func(node *Node) float64 { return float64(node.Load.FeedCount) })
-	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, meanFeedCount, viewerFeedCount); (own.Health.Stalling || own.Health.OverCapacity) && feedCount > 0 {
+	if isBalancing := v.viewerPlanner.updateBalancing(now, nodes, meanFeedCount, viewerFeedCount); own.Health.Stalling && feedCount > 0 {
 		return v.planViewerEvacuation(feedCount)
 	} else if !isBalancing || now < v.GetCalmTime() {
 		return nil

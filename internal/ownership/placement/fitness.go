@@ -80,7 +80,7 @@ func (n *Node) IsOnlySlow() bool {
 }
 
 // DelaysVideo reports whether the node is slow in a way that viewers notice. Limits on other cameras protect them from a lack of capacity.
-func (n *Node) DelaysVideo() bool { return n.Health.Degraded || n.Health.Stalling || n.Health.OverCapacity }
+func (n *Node) DelaysVideo() bool { return n.Health.Degraded || n.Health.Stalling }
 
 func (n *Node) hasRoom() bool { return n.Load.HasRoom() && !n.Health.Overloaded }
 

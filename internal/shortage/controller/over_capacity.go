@@ -7,9 +7,9 @@ import "time"
 const (
 	// A node is over capacity after lastingDeficit, of which time without a deficit cancels half as much. maxDeficit bounds how long
 	// that outlasts the deficit.
-	lastingDeficit, maxDeficit = 2 * time.Second, 4 * time.Second
+	lastingDeficit, maxDeficit = 5 * time.Second, 6 * time.Second
 	// If over 1/shortNodeDivisor of the nodes have limits, moves would only add to the shortage.
-	shortNodeDivisor = 2
+	shortNodeDivisor = 3
 )
 
 // IsOverCapacity reports whether this node lastingly takes less than its cameras capture, while most nodes have room.
