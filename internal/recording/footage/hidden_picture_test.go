@@ -92,3 +92,11 @@ func TestPositionThatLeadsSeveralStoredPicturesProvesNoPause(t *testing.T) {
 	requireState(t, StateSaved, timeline, stream.Time(22))
 	requireState(t, StateNotUploaded, timeline, stream.Time(30))
 }
+
+func TestGatewayWhosePushHasEndedProvesNoPause(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	backlog := Backlog{ReportedAt: stream.Time(200), IdleSince: stream.Time(15), HasSourceEnded: true}
+	evidence := Evidence{IsComplete: true, IsExhaustive: true, Readable: footagetest.CollectSpans(stream.Frames(0, 15)), Backlog: backlog}
+	requireState(t, StateUnknown, evidence.BuildTimeline(stream.Times(0, 200)), stream.Time(50))
+}

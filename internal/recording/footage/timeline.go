@@ -103,7 +103,7 @@ func (e *Evidence) BuildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateLost, isBackfilled, lost},
 		{StateNeverCaptured, e.Registration.CreatedAt != 0, ListTimesBefore(e.Registration.CreatedAt)},
 		{StateNeverConnected, !hasConnected, always},
-		{StateNeverCaptured, isMain && e.Backlog.IdleSince != 0, idle},
+		{StateNeverCaptured, isMain && e.Backlog.IdleSince != 0 && !e.Backlog.HasSourceEnded, idle}, // Another gateway may have the push.,
 		// The camera may still have what its last report lists, apart from what it was sending then.
 		{StateUnknown, isBackfilled, SubtractRanges(times, e.Backlog.Pending, []media.TimeRange{{Start: unreportedFrom, End: times.End}})},
 		{StateExpired, true, expired},
