@@ -19,6 +19,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/release"
 )
@@ -170,7 +171,7 @@ func (s *Service) saveFile(header release.Header, payload io.Reader) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(filepath.Dir(path)), syncDirectory(s.config.StateDirectory))
+	return errors.Join(statedir.SyncParent(path), statedir.SyncParent(filepath.Dir(path)))
 }
 
 // syncingWriter syncs each mebibyte. One sync of a whole release would delay those of etcd on the same disk.
@@ -182,14 +183,6 @@ func (w syncingWriter) Write(data []byte) (int, error) {
 		err = w.file.Sync()
 	}
 	return count, err
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // OpenFile returns this node's copy of the release called name, if camera is being offered that. contentID is the same on each node.

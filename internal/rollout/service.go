@@ -4,7 +4,7 @@
 // The control state lists the releases and the rollouts. The files are in each node's state directory, and the agents' progress
 // is in the cameras' statuses, so nothing is committed for a single camera.
 //
-// The package imports client, control, rpc, media, release and wait. A Service is safe for concurrent use. Run owns one
+// The package imports client, control, rpc, statedir, media, release and wait. A Service is safe for concurrent use. Run owns one
 // goroutine for the offers, one for the files and one for the stages.
 package rollout
 
