@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { symlink } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { launchBrowser, openTestPage, signInWithLink } from "./harness/browser.js";
+import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
 
 const cluster = await Cluster.start();
@@ -18,10 +18,11 @@ test("a release is added, and its rollout stops at an agent that refuses its sig
   await symlink(cluster.binary, executable);
   await runCommand("mkfifo", [video]);
   for (const name of ["publisher", "stranger"]) await runCommand(cluster.binary, ["release", "create-key", "--no-password", join(cluster.directory, name)]);
-  await cluster.startAgent("Medic 9", "--source", video, "--release-key-file", join(cluster.directory, "publisher.pub"));
+  const { cameraId } = await cluster.startAgent("Medic 9", "--source", video, "--release-key-file", join(cluster.directory, "publisher.pub"));
   await cluster.requestJSON("POST", "/cameras", { cameras: [{ name: "Medic 10", group: "agents" }] });
   await runCommand(cluster.binary, ["release", "sign", "--key-file", join(cluster.directory, "stranger.key"), "--version", "99.0.0", executable]);
 
+  await waitUntil("the agent is connected", async () => (await cluster.requestJSON("GET", `/cameras/${cameraId}`)).state === "no_video");
   const page = await openTestPage(t, browser);
   const dialog = page.getByRole("dialog");
   await signInWithLink(page, cluster, "/admin/");

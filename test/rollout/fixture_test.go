@@ -40,6 +40,7 @@ type fixture struct {
 	api     *client.Client
 	// directory is the operator's. binary is the package's executable, and newBinary that of newVersion.
 	directory, binary, newBinary string
+	agentFlags                   []string
 	picture                      []byte
 	vehicles                     []*vehicle
 	period                       client.TimeRange
@@ -68,8 +69,8 @@ func runProgram(t *testing.T, program string, arguments ...string) []byte {
 }
 
 // newFixture starts a cluster and its vehicles. Every second one defers its upload, so its whole recording passes the switches in its spool.
-func newFixture(t *testing.T, vehicleCount int) *fixture {
-	f := &fixture{t: t, directory: t.TempDir(), binary: clustertest.BuildClientBinary(t), period: client.NewTimeRange(time.Now().Add(-time.Hour), time.Now().Add(time.Hour))}
+func newFixture(t *testing.T, vehicleCount int, agentFlags ...string) *fixture {
+	f := &fixture{t: t, agentFlags: agentFlags, directory: t.TempDir(), binary: clustertest.BuildClientBinary(t), period: client.NewTimeRange(time.Now().Add(-time.Hour), time.Now().Add(time.Hour))}
 	var err error
 	f.newBinary, err = buildNewBinary()
 	require.NoError(t, err)

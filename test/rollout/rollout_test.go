@@ -34,13 +34,13 @@ func TestAgentsAreUpgradedThroughKillsAndTheLossOfANode(t *testing.T) {
 	f.requireCompleteRecordings()
 }
 
-func TestAnAgentThatCouldNotStartAgainDoesNotSwitch(t *testing.T) {
+func TestAnAgentDownloadsOverAnUnmeteredLinkAndSwitchesOnlyIfItCanStartAgain(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 1)
+	f := newFixture(t, 1, "--interface", "lo", "--unmetered", "lo")
 	keyFile := f.vehicles[0].joinPath("key")
 	require.NoError(t, os.Rename(keyFile, keyFile+".moved"))
 	f.runCommand("release add " + f.writeScriptRelease(newVersion, "publisher", ""))
-	f.startRollout("--all --allow-metered")
+	f.startRollout("--all")
 	f.waitForRollout(func(t *assert.CollectT, _ client.Rollout, cameras []client.RolloutCamera) {
 		require.Contains(t, cameras[0].Detail, "the agent could not start again")
 	})

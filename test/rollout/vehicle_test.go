@@ -71,7 +71,9 @@ func (f *fixture) startVehicle(key client.CameraKey, name string) *vehicle {
 	require.NoError(f.t, errors.Join(os.WriteFile(v.joinPath("key"), []byte(key.StreamKey), 0o600), syscall.Mkfifo(v.joinPath("video"), 0o600)))
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { v.writeFrames(f.t.Context(), f.picture) })
-	goroutines.Go(func() { v.runService(f.t.Context(), f.binary, filepath.Join(f.directory, "publisher.pub")) })
+	goroutines.Go(func() {
+		v.runService(f.t.Context(), f.binary, append([]string{"--release-key-file", filepath.Join(f.directory, "publisher.pub")}, f.agentFlags...))
+	})
 	goroutines.Go(func() { v.observeRuns(f.t.Context()) })
 	f.t.Cleanup(func() {
 		if goroutines.Wait(); f.t.Failed() {
@@ -99,15 +101,15 @@ func (v *vehicle) writeFrames(ctx context.Context, picture []byte) {
 	}
 }
 
-func (v *vehicle) runService(ctx context.Context, binary, keyFile string) {
+func (v *vehicle) runService(ctx context.Context, binary string, flags []string) {
 	log, err := os.OpenFile(v.joinPath("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if !assert.NoError(v.t, err) {
 		return
 	}
 	defer log.Close()
 	for ctx.Err() == nil {
-		command := exec.CommandContext(ctx, binary, "agent", "--spool-dir", v.joinPath("spool"), "--key-file", v.joinPath("key"),
-			"--source", v.joinPath("video"), "--release-key-file", keyFile)
+		command := exec.CommandContext(ctx, binary, slices.Concat(
+			[]string{"agent", "--spool-dir", v.joinPath("spool"), "--key-file", v.joinPath("key"), "--source", v.joinPath("video")}, flags)...)
 		command.Stderr, command.Cancel = log, func() error { return command.Process.Signal(syscall.SIGTERM) }
 		if command.Start() == nil {
 			v.launcher.Store(command.Process)

@@ -1,3 +1,4 @@
+import { sleep } from "../lib/async.js";
 import { createElement, openDialog, showToast } from "../lib/dom.js";
 import { formatBytes, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
@@ -24,6 +25,7 @@ import { openReleaseForm, openResumeForm, openRolloutForm } from "./rollout-form
  */
 
 const REFRESH_INTERVAL_MS = 3000;
+const CLICK_POLL_INTERVAL_MS = 100;
 
 const STATES = /** @type {const} */ ({
   running: ["Running", "success"], paused: ["Paused", "warning"], stopped: ["Stopped", "danger"], complete: ["Complete", ""], canceled: ["Canceled", ""],
@@ -113,6 +115,8 @@ export function createUpgradesPage({ signal: pageSignal }) {
     /** @type {[{rollouts: Rollout[]}, {releases: Release[]}]} */
     const [{ rollouts }, { releases }] = await Promise.all([requestJSON("GET", "/rollouts", undefined, signal), requestJSON("GET", "/releases", undefined, signal)])
       .finally(() => isLoading = false);
+    // The result replaces the buttons, which would lose a click that has begun.
+    while (element.querySelector(":active")) await sleep(CLICK_POLL_INTERVAL_MS);
     return [
       createElement("h2", {}, "Rollouts"),
       createTable(rollouts, "No rollouts. Start one from a release.", {
@@ -134,8 +138,7 @@ export function createUpgradesPage({ signal: pageSignal }) {
       }),
     ];
   });
-  // A refresh replaces the buttons, which must not happen during a click.
-  const timer = setInterval(() => !isLoading && !document.hidden && !element.querySelector(":active") && refresh(), REFRESH_INTERVAL_MS);
+  const timer = setInterval(() => !isLoading && !document.hidden && refresh(), REFRESH_INTERVAL_MS);
   pageSignal.addEventListener("abort", () => clearInterval(timer));
   return [
     createHeading("Upgrades", "Agents take signed releases in stages, and return to the previous one if the new one does not stream.",
