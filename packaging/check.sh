@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 
 (cd dist && sha256sum --quiet --check SHA256SUMS)
 go test -tags release -count=1 -timeout 20m ./test/upgrade
-go test -tags release -count=1 -timeout 20m -run Thirty ./test/rollout
+go test -tags release -count=1 -timeout 30m -run Thirty ./test/rollout
 for server in weed garage; do
   FIELDCAM_TEST_S3_SERVER=$server go test -count=1 ./internal/archive/bucket
   FIELDCAM_TEST_S3_SERVER=$server go test -count=1 -run '^TestArchive$' ./test/api

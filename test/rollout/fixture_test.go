@@ -28,9 +28,9 @@ import (
 
 const (
 	newVersion = "99.0.0"
-	// baseTimeout and vehicleTimeout for each vehicle bound every wait.
+	// baseTimeout and vehicleTimeout for each vehicle bound every wait. A watched camera downloads a real executable for 5 minutes.
 	baseTimeout    = 90 * time.Second
-	vehicleTimeout = 15 * time.Second
+	vehicleTimeout = 30 * time.Second
 	pollInterval   = 100 * time.Millisecond
 )
 

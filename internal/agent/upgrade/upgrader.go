@@ -53,9 +53,11 @@ type Upgrader struct {
 	cancelOffer context.CancelFunc
 
 	// The rest belongs to Run.
-	agent    Agent
-	state    state
-	reported release.Progress
+	agent Agent
+	// sendProgress is not interrupted by a new offer, which would leave it unknown what the cluster has.
+	sendProgress func(release.Progress)
+	state        state
+	reported     release.Progress
 }
 
 func newUpgrader(config Config, files *store, pipe *launcherPipe) *Upgrader {
@@ -90,6 +92,7 @@ func (u *Upgrader) Run(ctx context.Context, agent Agent) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	u.sendProgress = func(progress release.Progress) { agent.ReportProgress(ctx, progress) }
 	if u.agent = agent; u.pipe != nil {
 		group.Go(func() { u.reportHealth(ctx) })
 	}
@@ -135,9 +138,8 @@ func (u *Upgrader) reportProgress(ctx context.Context, progress release.Progress
 	if progress.Phase != "" && (progress.Phase != u.reported.Phase || progress.Detail != u.reported.Detail) {
 		u.config.Logger.Info("upgrade", "version", progress.Version, "phase", progress.Phase, "detail", progress.Detail)
 	}
-	if u.agent.ReportProgress(ctx, progress); ctx.Err() == nil {
-		u.reported = progress
-	}
+	u.sendProgress(progress)
+	u.reported = progress
 }
 
 func (u *Upgrader) reportPhase(ctx context.Context, offer release.Offer, phase release.Phase, percent uint8, detail string) {
