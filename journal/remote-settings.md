@@ -81,5 +81,5 @@ The limit is about 3.2 s: the 3 s of a trial, a commit and two round trips. Of t
 At 1.5 Mbit/s the change may cost about 100 ms at the 99th percentile. That is not settled, because the machine was overloaded and the simulator's own lag was higher in the same runs (p99 22 to 58 ms, against 9):
 
 - In a profile, the change took about 1.5 s of the nodes' 68 s of CPU time, in etcd and the API, and about 1 s of the simulator's 330 s.
-- The guess that it causes one more garbage collection in the simulator was not confirmed. With that collector off, two pairs had 792 and 725 ms against 531 and 565, at a load of 300 to 400. One run of each kind changed owners 9 times with no fault.
+- The guess that it causes one more garbage collection in the simulator was not confirmed. With that collector off, two pairs had 792 and 725 ms against 531 and 565, and a third run had 650 with no pair, at a load of 150 to 400. One run of each kind changed owners 9 times with no fault.
 - It is not the links. With 200 cameras at 1.5 Mbit/s and 400 feeds, three seeds had 323, 364 and 467 ms with the change, and 306, 365 and 467 without. A fourth pair was invalid: the simulator lagged by 458 ms.
