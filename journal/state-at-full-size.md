@@ -23,3 +23,8 @@ The other 71 shares ran while the late ones imported and revoked 28,000 cameras.
 - Two nodes on starved hosts kept their cameras limited for 40 s while the rest of their subcluster was half idle. Those cameras needed up to 42 s to catch up. Cameras now [move off such a node](../docs/shortage.md#a-node-that-is-too-slow).
 - Each node had a link to all 134 others. The mesh took 143 to 198 millicores at three fifths of the load, against 101 to 146 in the rehearsal.
 - Positions seemed 46 s old and alerts 70 s late at p99. That was a wrong lead: the consoles waited for the cameras of the missing shares.
+
+## Is it the hosts or the size?
+
+Both complete runs on 255 hosts had 86% on time, and a sixth of their node hosts lost a quarter or more of their CPU time. Sets of 140 hosts have been far less disturbed. If 72 such nodes at the same load per node stay live, the
+full size failed on its hosts. If they do not, 220 cameras for each survivor are too many for the product.
