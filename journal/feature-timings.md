@@ -9,7 +9,7 @@ Gateways, callers' links, upload policies, share links, webhooks, layouts, selec
 
 `BenchmarkFeatures` in `test/api` and `npm run benchmark -- features` time them on three local nodes. A fleet that is only registered hides every list that grows with
 use, so the large one also has a share link, a footage request, an override, a gateway camera and an ended call for each 100 cameras. Sixteen clients add those at once.
-The figures here are single runs on a host with a load of 30 to 190 on 32 cores. [The manual](../docs/performance.md) has those of a quiet one.
+The figures here are single runs on a host with a load of 30 to 190 on 32 cores. [The manual](../docs/performance.md) has the final ones.
 
 Nearly all single requests took the same time in both fleets. The findings came from setting the fleet up, and from a profile that ran longer than the request.
 
@@ -21,7 +21,7 @@ Nearly all single requests took the same time in both fleets. The findings came 
 | Every change of the registry rewrites one row conditionally, and all losers of a conflict repeated at once. | 100 links at once on three nodes: 1.3 s with 10 cameras, 3.2 s with 100,000. | 0.36 s and 0.41 s, on a less busy host. | A node's transactions repeat one at a time, in order. In virtual time, 50 links take at most 100 commits. |
 | Any such change between two batches of a large import ended it with "another administrator changed the cameras". In a state, callers' links come all day, and the import takes 8 s. | Found by reading, and shown by a test. | The import goes on. | It plans each remaining batch again, and stops only if that gives other changes. |
 | After an import had returned, its node stayed busy. The outbox read all audit events of the request for each of its 20 commits. | 60.7 core-seconds on the three nodes, until 15 s after the import. | 44.3, until 3 s after it. | It reads them once for each request. The cost was quadratic, and the read has a timeout of 50 s, after which it starts again. |
-| The Sharing page drew every link. | 1,087 ms with 1,000 links, and 207 ms with one. | See the manual. | It shows 50 at a time. |
+| The Sharing page drew every link. | 1,087 ms with 1,000 links, and 207 ms with one. | 393 and 326 ms. | It shows 50 at a time. |
 
 A queue for all of a node's transactions was the first idea. It was not built, because an import would hold it for seconds ahead of a dispatcher's link, and without a quorum each waiting
 request would add its own timeout. Only a transaction that has lost a conflict queues, and a large import never does.
@@ -35,4 +35,5 @@ request would add its own timeout. Only a transaction that has lost a conflict q
 | Each gateway's report, and the check for expired links, visit every gateway camera once a second, ended calls included. | Not measured beyond 1,000 ended calls. | Deleting ended calls whose footage has expired bounds it. |
 | A search of a circle over 72 h took 2 to 4 s, and one of a box 16 to 35 ms. | Six cameras. | This looked like a regression. The synthetic vehicles drive in circles around the searched point, so no minute can be ruled out as the closest approach. |
 | A call to an agent takes 125 ms on loopback. | `GET /cameras/1/agent-log` | That is about the 128 ms for which an owner collects the datagrams of an unwatched camera. |
+| At a load of 300, a change of 100,000 cameras' settings stopped after 39,200 with a timeout of the voters. | Once. | It reports the count, and can be repeated. |
 | Every command takes 35 ms to start. | `fieldcam --version` | The package initializers of etcd, the S3 client and others run first. None takes over 6 ms. |
