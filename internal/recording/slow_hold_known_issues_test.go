@@ -31,3 +31,16 @@ func TestKnownIssueFootageThatExpiresDuringTheCommitOfItsHoldIsExpired(t *testin
 	require.NoError(t, err)
 	require.Equal(t, []footage.State{footage.StateExpired}, c.listStates(0, stream.Times(2, 7)))
 }
+
+func TestKnownIssueHoldOnANodeWithAnOldCatalogReportsWhatARemovedRuleHasDeleted(t *testing.T) {
+	stream := storetest.NewStream(1)
+	c := startCluster(t, 3, Config{GetBacklog: reportBacklogNow(), InventoryInterval: time.Hour, RetentionInterval: time.Hour})
+	c.storeFrames(stream.Frames(0, 90), 0, 1)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd", Period: time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 0, 90)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), retention.Rule{Group: "odd"}))
+	held := stream.Times(10, 80)
+	hold, err := c.nodes[2].AddHold(t.Context(), retention.Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+	require.NoError(t, err)
+	require.Equal(t, held.End, hold.FindExpiryEnd(1))
+}
