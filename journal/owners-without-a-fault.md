@@ -37,3 +37,11 @@ that only others reach counts as behind a cut link, and the delay for that case 
 | `county` | At 0.4 of its size, three runs had 1,103, 1,175 and 1,581 ms from a reconnect to live video at p99. That is the second worst of about 108 samples. In the run with 1,175 ms it was a camera whose owner was killed 0.6 s after its links had returned. The run with 1,581 ms kept no history. |
 
 The 1,002 ms of `site-loss` were not traced again. [failover-tail.md](failover-tail.md) has the earlier traces.
+
+## Random seeds
+
+At commit 2b9d08b5, `TestRandomMemberFaults` passed 99,999 of the 100,000 seeds from 7,000,000 on. Seed 7081934 has a `stale_epoch_frame`, and fails at ce968aa3 too.
+
+All three members were cut off together, and went on to epoch 4 while the others reached epoch 20. The restarted agent and a viewer that had seen epoch 11 both returned to them. The node held its frames back until it learned of a later epoch.
+By our reading of the trace and the code, the viewer's cursor then delivered them under the highest epoch that it had seen, as it must for a frame that two successive owners released. Skipping frames of a lower epoch would turn that common case
+into a gap. It is a known issue.
