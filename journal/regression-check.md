@@ -34,7 +34,7 @@ Both failed in the second run, at a load near 200, where D9's node shed frames f
 
 D12 still shows two differences. On ee665e8 the slow node stayed degraded in all 10 samples. Now it read healthy in 5 and 7 of them, once it had no cameras, and in 4 on ce968aa3.
 It got none back meanwhile, and all pictures were live. After the port's repair, ee665e8 and ce968aa3 gave it a quarter of the cameras in 6 to 11 s. Now that took 46 and 50 s,
-presumably because the cluster balances only after a minute of imbalance.
+because the cluster now balances only after a minute of imbalance. That is intended: an empty node is fast, and was refilled and failed again every 15 s.
 
 ## Random faults
 
@@ -46,4 +46,5 @@ The testers' six generators ran once each with a new seed, on 797b86c0. Those of
 
 ## Packages and upgrades
 
-`make release-check` includes the upgrade from ee665e8 and the earlier releases, two further S3 servers, the deployment guide and Firefox. It passed whole on ce968aa3, in 23 minutes.
+`make release-check` includes the upgrade from ee665e8 and the earlier releases, two further S3 servers, the deployment guide and Firefox. It passed whole on ce968aa3 in 23 minutes,
+and again in 32 minutes, with the test of agents' upgrades, shortly before 39be81ff. Four of Firefox's 24 tests are skipped, for limits of its driver.
