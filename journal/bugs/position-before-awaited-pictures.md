@@ -13,6 +13,6 @@ The third form had another cause: the step between two incarnations counted as s
 Two more forms followed. An agent was killed while it held six pictures of a stalled source, and its last positions made their time `never_captured`. The last 5 s of positions before a missing sequence now prove no pause.
 And a gap read `never_captured` until the agent's report of it, in the event series, was stored. Consecutive sequences now prove a pause only 5 s after its end.
 
-**Tests.** `TestPictureThatAPositionHasOvertakenIsNotUploaded`, `TestDeletedFirstPictureOfAnIncarnationIsExpired`, `TestLastPositionsOfARunProveNoPause`, `TestLossIsNoPauseUntilItsReportIsStored`. One case of `TestGapStates` expected such a position to be `saved` beside a backlog, and now expects `not_uploaded`.
+**Tests.** `TestPictureThatAPositionHasOvertakenIsNotUploaded`, `TestDeletedFirstPictureOfAnIncarnationIsExpired`, `TestLastPositionsOfARunProveNoPause`, `TestLossIsNoPauseUntilItsReportIsStored`, `TestPositionThatLeadsSeveralStoredPicturesProvesNoPause`. One case of `TestGapStates` expected such a position to be `saved` beside a backlog, and now expects `not_uploaded`.
 
 **Cost.** While a camera with GPS pauses its video, the last 5 s read `not_uploaded`, as they do without GPS.
