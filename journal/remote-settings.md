@@ -74,11 +74,12 @@ work was using (load 60 to 730), with the data on tmpfs and a raised priority.
 | 4,000 at 500 kbit/s, six nodes, 30 s | 6.0, 6.9, 7.0 | 100 in all | 264, 268, 262 | 100% in all; 268, 264, 267 |
 | The same with `source_delay`, which starts 4,000 new sessions | 7.2 | 100 | 325 | |
 | 4,000 at 1.5 Mbit/s, eight nodes, 12 s | 7.6, 8.4, 7.4, 7.8 | 100, 99.896, 100, 100 | 448, 570, 474, 503 | 100% in both; 384, 403 |
+| The same, later, at a load of 15 to 35 | 7.7, 6.9 | 100 in both | 344, 341 | 100% in both; 352, 363 |
 | 1,000 with 10% loss, a node killed 0.1 s after the request, 200 cameras cut off for 10 s and 100 restarted | 18.4 | | | |
 
 The limit is about 3.2 s: the 3 s of a trial, a commit and two round trips. Of the 5 s at the median, 0.5 s is the commits, and most of the rest is the wait for the next status and for the list that the simulator reads each second.
 
-At 1.5 Mbit/s the change may cost about 100 ms at the 99th percentile. That is not settled, because the machine was overloaded and the simulator's own lag was higher in the same runs (p99 22 to 58 ms, against 9):
+With CPU to spare, the change has no measurable effect at 1.5 Mbit/s either. On the overloaded machine it seemed to cost about 100 ms at the 99th percentile. The cause of that is not traced; the simulator's own lag was higher in the same runs (p99 22 to 58 ms, against 9):
 
 - In a profile, the change took about 1.5 s of the nodes' 68 s of CPU time, in etcd and the API, and about 1 s of the simulator's 330 s.
 - The guess that it causes one more garbage collection in the simulator was not confirmed. With that collector off, two pairs had 792 and 725 ms against 531 and 565, and a third run had 650 with no pair, at a load of 150 to 400. One run of each kind changed owners 9 times with no fault.
