@@ -10,13 +10,18 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Cost per camera and per feed, beside MediaMTX](cost-comparison.md)
 - [What a node pays for the size of its cluster](cost-of-cluster-size.md)
 - [The county on 32 cores](county.md)
+- [Timing each feature with 10 and 100,000 cameras](feature-timings.md)
 - [Figures of commit 25b47ab](figures-25b47ab.md)
 - [Figures of commit 8e56d09](figures-8e56d09.md)
 - [Cost of commit 997b6b5](figures-997b6b5.md)
+- [Figures of the features before the last measurement](figures-of-features.md)
+- [Figures of the live path that were not measured again](figures-of-the-live-path.md)
 - [Interface timings](interface-timings.md)
 - [Three costs that grew with the cluster](per-node-overheads.md)
 - [Where the time goes in `region`](region-time.md)
+- [The check for regressions since ee665e8](regression-check.md)
 - [The county on separate hosts](separate-hosts.md)
+- [A state at its full bitrate](state-at-full-size.md)
 - [The state on separate hosts](state-on-separate-hosts.md)
 - [The state on separate hosts, with three members](state-with-three-members.md)
 
@@ -43,8 +48,11 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 
 ## The agent and its sources
 
+- [The management channel, and keys over the air](agent-management.md)
+- [Upgrading agents, and getting back](agent-upgrades.md)
 - [Dating a run, and proving its gaps](capture-time.md)
 - [Carrying H.265](h265.md)
+- [Changing an agent's settings from the cluster](remote-settings.md)
 - [Requested footage](requests-in-the-agent.md)
 - [The source's delay](source-delay.md)
 - [Loss, audio and listening at the source](source-loss-and-audio.md)
@@ -57,6 +65,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [Failover time](failover.md)
 - [The slowest feeds after a fault](failover-tail.md)
 - [Balance by measured load](measured-load.md)
+- [Owners that changed with no fault](owners-without-a-fault.md)
 - [Ownership and fencing](ownership.md)
 - [Sequence identity](sequence-identity.md)
 - [The takeover through etcd, for a whole site](site-takeover.md)
@@ -79,6 +88,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [The mesh's cost, and 20 nodes](mesh-cost.md)
 - [Links on demand, and timeouts between sites](mesh-scope.md)
 - [Letting GOMAXPROCS follow the demand](processor-limit.md)
+- [Thread wake-ups that do no work](thread-wake-ups.md)
 
 ## Viewers and playout
 
@@ -100,8 +110,10 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 - [The county on nine virtual machines](packet-rate-on-hosts.md)
 - [Many replays at once](replay-overload.md)
 - [Memory of request bodies](request-bodies.md)
+- [Saturated disks, and nodes that are too slow](saturated-disks.md)
 - [One controller for every shortage](shortage.md)
 - [Shortages across subclusters and sites](shortage-sites.md)
+- [Some hosts with a third of the packet rate](slow-hosts.md)
 
 ## The cluster and its control state
 

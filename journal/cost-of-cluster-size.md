@@ -92,3 +92,48 @@ In the 5 s from the fault those were 14, 25, 0.2, 10 and 48%. The hosts were not
 | `store` | 30 (43) | 49 (87) | 43 (63) |
 | `index` | 17 (212) | 19 (197) | 17 (183) |
 | `etcd` | 7 (127) | 17 (247) | 8 (113) |
+
+## The third run
+
+Commit a5c904f8, which has [fewer wake-ups](thread-wake-ups.md) and [fewer heartbeats](state-at-full-size.md#the-second-run), on hosts with 6 vCPUs. No share lagged, no run had a violation, every frame replayed, and the 60 nodes met every target of `state`
+([figures](../docs/performance.md#a-state)). The median node took 0.677 cores against 0.586, a ratio of **1.16**.
+
+These hosts were far quieter than those of the second run: the median node host lost 1% of its time, and the worst 46%. Even the 12 nodes took 15% less CPU time. So this one run does not show how much of the gain is the code's.
+
+| from capture, ms | p50 | p99 |
+| --- | --- | --- |
+| to decodable, ideal sender (the limit) | 40 | 77 |
+| to its first byte sent | 0 | 1 |
+| to decodable | 99 | 384 |
+| to durable ack | 717 | 38601 |
+
+| phase, ms | cameras | limit | half | 90% | last | why the last tenth was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start to first session | 50000 | 76 | 437 | 543 | 875 | 5000 waiting for the nodes; 250 on node 49 |
+| node_pause at 20 s to new session, watched | 1608 | 149 | 233 | 300 | 478 | 88 within twice its limit, 73 waiting for the nodes; 10 on node 52 |
+| node_pause at 20 s to first newer picture | 1608 | 112 | 349 | 437 | 815 | 161 waiting for the nodes; 29 on node 40 |
+| node_pause at 20 s to new session, unwatched | 15016 | 153 | 943 | 1488 | 3432 | 1502 waiting for the nodes; 53 on node 18 |
+| node_pause at 20 s to first newer durable ack | 6599 | 149 | 1597 | 1688 | 2662 | 659 waiting for the nodes, 1 repeated sessions; 78 on node 49 |
+| end of capture to last durable ack | 50000 | 178 | 1690 | 3074 | 7640 | 4994 waiting for the nodes, 6 repeated sessions; 315 on node 33 |
+
+| millicores: mean (busiest node) | steady, 60 nodes | first fault, 40 nodes | later, 40 nodes |
+| --- | --- | --- | --- |
+| all CPU time | 583 (1714) | 1146 (2272) | 841 (2050) |
+| computing | 451 (1517) | 941 (2020) | 657 (1789) |
+| in the kernel, sending and receiving | 124 (200) | 180 (275) | 157 (241) |
+| in the kernel, for files | 8 (44) | 26 (62) | 27 (73) |
+| `cluster/mesh` | 96 (168) | 120 (217) | 113 (207) |
+| `ingest/shard` | 44 (103) | 127 (240) | 71 (141) |
+| `api/live` | 56 (149) | 101 (190) | 96 (191) |
+| `HTTP and TLS` | 30 (116) | 88 (197) | 37 (101) |
+| `eventloop` | 46 (282) | 61 (320) | 57 (301) |
+| `ingest` | 39 (86) | 60 (107) | 52 (103) |
+| `directory` | 33 (434) | 45 (490) | 42 (512) |
+| `fanout` | 24 (63) | 47 (97) | 36 (71) |
+| `store` | 24 (37) | 42 (75) | 45 (61) |
+| `garbage collector` | 11 (79) | 43 (135) | 19 (83) |
+| `Go scheduler` | 28 (64) | 39 (75) | 32 (81) |
+| `index` | 15 (205) | 18 (185) | 17 (214) |
+| `etcd` | 3 (51) | 19 (225) | 7 (83) |
+
+Before the fault, the median node host spent 10% of its time in user space, 29% in the kernel and 0.1% waiting for the disk, and was idle for 57%. In the 5 s from the fault those were 17, 33, 0.2 and 46%.
