@@ -68,7 +68,7 @@ The recorder ran every profile on f1a4583b. Three clusters did not start on the 
 | Runs | 19, with 115,634 requests, 512,625 live frames, 106 node faults and 24 million assertions. The recorder stalled 2,777 times for over 0.1 s. |
 | Acknowledged frames lost; frames out of order, corrupt, or of a stale epoch or revoked key; unreported gaps; pictures wrongly marked live; leaks through a share link; undelivered alerts | None. |
 | Runs with no violation at all | 1. Five more had only the known issues of exports, capture times, statuses, idempotency keys and cut-off nodes. |
-| **A confirmed hold was lost** | Once. The host stalled, and its node replied after the 2 s timeout without its copy of the control state. Two seconds later all state directories were erased, and a backup was restored. The guarantees named that timeout only for stalled disks, and now name it in general. |
+| **A confirmed hold was lost** | Once. The host stalled, and its node replied after the 2 s timeout without its copy of the control state. Two seconds later all state directories were erased, and a backup was restored. The wait shared its timeout with the audit log, and asked the voters first. It now has its own, and syncs what the node already has before it asks them. That cause is read from the code; the run was not repeated. |
 | Expired footage read `lost` | In 2 runs, by the two known races of a hold. |
 | Expired pictures beside a hold were in no gap | In 2 runs, which fits the known issue of overtaking positions. |
 | Timeouts, epoch changes, rate limits, unasked uploads of up to 3 s, and gap states beside stalls or misdated sound | In 13 runs, of which some are above. They were not traced one by one. One was the recorder's own: it misread the answer to a repeated removal. A gateway that was revoked and added again around a backup needed a new enrolment, as the restore had listed. |

@@ -16,7 +16,7 @@ import (
 	"example.com/fieldcam/internal/rollout"
 )
 
-// durabilityTimeout bounds how long stalled disks delay the response to a change.
+// durabilityTimeout bounds each wait for a stalled disk before the response to a change.
 const durabilityTimeout = 2 * time.Second
 
 // auditActionLabels holds the actions that can be searched for, so that a misspelled one is an error
@@ -154,7 +154,10 @@ func (c *call) waitForAudit() {
 		c.server.Audit.WaitUntilDurable(ctx)
 		err := c.server.Audit.CommitEvents(ctx)
 		if c.request.Method != http.MethodGet && c.server.HasQuorum() {
-			err = errors.Join(err, c.server.WaitUntilCopied(ctx))
+			// Stalled peers can use up ctx, and must not cost the change its copy.
+			copyCtx, cancelCopy := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
+			defer cancelCopy()
+			err = errors.Join(err, c.server.WaitUntilCopied(copyCtx))
 		}
 		// The request has taken effect, and its response may hold a secret that is shown only once.
 		if err != nil {

@@ -140,7 +140,12 @@ func newCopies(config Config, s *store) (*restore.Copies, error) {
 func (c *Cluster) WaitUntilCopied(ctx context.Context) error {
 	if !c.HasQuorum() {
 		return control.ErrUnavailable
-	} else if err := c.store.Sync(ctx); err != nil {
+	}
+	// The mirror already has this node's own commits, so their copy does not wait for voters that have stalled since.
+	if err := c.copies.WaitForRevision(ctx, c.store.mirror.Revision()); err != nil {
+		return err
+	}
+	if err := c.store.Sync(ctx); err != nil {
 		return err
 	}
 	return c.copies.WaitForRevision(ctx, c.store.mirror.Revision())
