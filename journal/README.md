@@ -177,6 +177,7 @@ as it was then, and [docs](../docs) describes it as it is. [bugs](bugs) has a no
 ## Simulation and checks
 
 - [The code, read against what it relies on](assumptions-check.md)
+- [The clients' record, with sites and the new features](client-record.md)
 - [Deterministic simulation](deterministic-simulation.md)
 - [Independent check of the promises](independent-check.md)
 - [Tests that failed by chance on a busy machine](intermittent-tests.md)

@@ -48,3 +48,21 @@ The testers' six generators ran once each with a new seed, on 797b86c0. Those of
 
 `make release-check` includes the upgrade from ee665e8 and the earlier releases, two further S3 servers, the deployment guide and Firefox. It passed whole on ce968aa3 in 23 minutes,
 and again in 32 minutes, with the test of agents' upgrades, shortly before 39be81ff. Four of Firefox's 24 tests are skipped, for limits of its driver.
+
+## Timings beside ee665e8
+
+Commit e4a2ff96 alternating with ee665e8, on a host that was heavily disturbed. Each cell ends with the CPU time that the host took, in parentheses. Only the last pair was quiet.
+
+| scenario, seed | ee665e8 | now |
+| --- | --- | --- |
+| `quarter-county`, cameras per core | 524 (25 s) | 409 (234 s) |
+| | 411 (240 s) | 409 (187 s) |
+| | 467 (0 s) | 580 (0 s) |
+| `noisy-hosts`, own: on time, %; delay p99, ms; epoch changes | invalid: 97.05; 1,548; 4,378 (673 s) | 99.989; 460; 939 (168 s) |
+| 9101 | 99.82; 1,009; 4,244 (109 s) | 99.995; 462; 774 (66 s) |
+| 9102 | 99.79; 891; 4,285 (345 s) | invalid: 99.83; 909; 1,343 (881 s) |
+| `county-failover`, own: on time, %; peak p50/p99, ms; ack p99, s; cores | invalid: 97.92; 1,562/2,255; 27; 8.9 (327 s) | invalid: 99.88; 808/1,345; 31; 8.2 (389 s) |
+| 9101 | 93.36; 1,153/1,971; 37; 9.4 (234 s) | invalid: 99.994; 587/1,062; 30; 8.2 (348 s) |
+| 9102 | 100; 554/948; 1.8; 10.7 (188 s) | 99.997; 531/1,270; 20; 9.4 (61 s) |
+
+The one valid pair of `county-failover` was worse than ee665e8, and its acknowledgements of 20 s are not traced. Two later runs on a quiet host met every target.
