@@ -85,6 +85,22 @@ The [independent check](independent-check.md) ran with `-sites -scale 0.25` on f
 
 No final replay of these runs lacked an acknowledged frame.
 
+## Once more, on a quiet machine
+
+After the last fix, that of the lost hold, the recorder ran the same 15 profiles and seeds on d5a8cf6c, at a load under 10. No acknowledged frame or hold was lost, and no gap had a wrong state.
+Two runs had no violation: `stalls`, and that of clones, drills and rollbacks. The others had these, so they are not the host's doing:
+
+| violation | runs |
+| --- | --- |
+| A streaming camera is listed as `offline`, while several nodes are unreachable or in an answer that is marked incomplete. | 8 or more |
+| An export omits the rest of a GOP after a change of gateway, a known issue. | 7 |
+| The known issues of idempotency keys and of cut-off nodes. | 3 of each |
+| An on-demand camera uploads frames that nobody asked for, 0.5 and 1.2 s of them in the examples. Not traced. | 3 |
+| During a partition, alert streams lack an alert 3 s after its confirmation. Not traced. | 1 |
+| Epochs change with no fault, mostly by balancing. | 1 |
+| With no fault, the wait for the backfill ends after 60 s. Not traced. | 1 |
+| An isolated node loses its disk, and with it confirmed events. The profile `known` causes that on purpose. | 1 |
+
 ## The promises
 
 ### Sites and subclusters

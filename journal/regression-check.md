@@ -66,3 +66,5 @@ Commit e4a2ff96 alternating with ee665e8, on a host that was heavily disturbed. 
 | 9102 | 100; 554/948; 1.8; 10.7 (188 s) | 99.997; 531/1,270; 20; 9.4 (61 s) |
 
 The one valid pair of `county-failover` was worse than ee665e8, and its acknowledgements of 20 s are not traced. Two later runs on a quiet host met every target.
+
+The comparison of `quarter-county` and `county-failover` was [repeated on a quiet host](../docs/performance.md#cost). Delays and the failover are shorter than with ee665e8, and `quarter-county` takes 2.6% more CPU time at the median.
